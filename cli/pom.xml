@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.kestrel</groupId><artifactId>kestrel-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>kestrel-cli</artifactId>
+  <description>The kestrel command</description>
+  <dependencies>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-node</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-gateway</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-ledger</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-operations</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-lab</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-simulator</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,50 @@
+package io.kestrel.config;
+
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Streams;
+import java.util.List;
+
+/**
+ * One cluster, as its file describes it.
+ *
+ * @param id made at creation; data and peers of another cluster are refused
+ * @param generation raised by each restore
+ * @param kafka bootstrap servers, or empty for the built-in bus
+ */
+public record ClusterConfig(
+        String id,
+        long generation,
+        int instruments,
+        int accounts,
+        String kafka,
+        Tuning tuning,
+        List<NodeConfig> nodes) {
+    public NodeConfig node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node named " + name));
+    }
+
+    /** The nodes of a group, such as {@code matching-1} or {@code gateway}. */
+    public List<Member> members(String group) {
+        return nodes.stream()
+                .filter(node -> node.group().equals(group))
+                .map(node -> new Member(node.name(), node.address()))
+                .toList();
+    }
+
+    /** How many groups of a kind there are: {@code oms}, {@code matching} or {@code bus}. They count from 1. */
+    public int groups(String kind) {
+        return (int) nodes.stream()
+                .map(NodeConfig::group)
+                .filter(group -> group.startsWith(kind + "-"))
+                .distinct()
+                .count();
+    }
+
+    /** The bus group that carries a stream. */
+    public String busOf(String stream) {
+        return "bus-" + ((Streams.source(stream) - 1) % groups("bus") + 1);
+    }
+}

@@ -1,0 +1,5 @@
+/** Serves traders. */
+@NullMarked
+package io.kestrel.gateway;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,48 @@
+package io.kestrel.platform;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat folder of files. Calls block, so after start-up they belong on a {@link Worker}. Several workers may use
+ * one disk, each on files of its own. Contents survive a power cut once their file is synced; creations, renames and
+ * deletions once the folder is.
+ */
+public interface Disk {
+    /** A folder inside this one, durably created if it is missing. */
+    Disk folder(String name) throws IOException;
+
+    /** The names of the files here, sorted. */
+    List<String> list() throws IOException;
+
+    /** Opens a file, creating it if it is missing. */
+    File create(String name) throws IOException;
+
+    /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
+    File open(String name) throws IOException;
+
+    /** Atomically replaces {@code to}. */
+    void rename(String from, String to) throws IOException;
+
+    /** Deletes a file if it exists. */
+    void delete(String name) throws IOException;
+
+    void syncFolder() throws IOException;
+
+    long freeBytes() throws IOException;
+
+    /** An open file. */
+    interface File extends Closeable {
+        long size() throws IOException;
+
+        /** Fills what remains of {@code into}, stopping early only at the end of the file. */
+        void read(long position, ByteBuffer into) throws IOException;
+
+        /** Writes all that remains of {@code from}. */
+        void write(long position, ByteBuffer from) throws IOException;
+
+        void sync() throws IOException;
+    }
+}

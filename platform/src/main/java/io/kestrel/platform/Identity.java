@@ -1,0 +1,9 @@
+package io.kestrel.platform;
+
+/**
+ * The public part of a key.
+ *
+ * @param subject an account number, or the name of a node, consumer or operator
+ * @param serial tells apart the keys of one subject, so that one can be revoked and the next issued
+ */
+public record Identity(Scope scope, String subject, int serial) {}

@@ -1,0 +1,41 @@
+package io.kestrel.platform;
+
+import org.agrona.DirectBuffer;
+
+/** One connection. Its frames arrive whole and in order until it closes; a peer that dies may never close it. */
+public interface Link {
+    int MAX_FRAME_BYTES = 4 << 20;
+
+    /** Copies a frame into the send queue. Does nothing on a link that is not open. */
+    void send(DirectBuffer frame, int offset, int length);
+
+    default void send(DirectBuffer frame) {
+        send(frame, 0, frame.capacity());
+    }
+
+    /** Bytes that the operating system has not yet taken. Senders bound this; the link does not. */
+    long queuedBytes();
+
+    /** Stops or resumes reading the socket. Frames that were already read may still arrive. */
+    void pauseReads(boolean paused);
+
+    /** Whose key opened this link. */
+    Identity identity();
+
+    /** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
+    void close();
+
+    /** Callbacks never run inside a call to the link or the network. */
+    interface Listener {
+        void onOpen(Link link);
+
+        /**
+         * The frame starts at offset 0, fills the buffer and is valid only during this call. Throwing
+         * {@link MalformedException} logs the cause and closes this link; it does not stop the process.
+         */
+        void onFrame(Link link, DirectBuffer frame);
+
+        /** Called exactly once for each link. */
+        void onClose(Link link, String cause);
+    }
+}

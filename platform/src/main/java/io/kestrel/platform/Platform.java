@@ -1,0 +1,29 @@
+package io.kestrel.platform;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that a program may ask of the world. One thread, the loop, makes every call and receives every callback,
+ * so programs need no locks and run unchanged in the simulator. An exception that escapes a callback or a worker's job
+ * stops the process.
+ */
+public interface Platform {
+    /** Monotonic time. It keeps running while the process is frozen. */
+    long nanoTime();
+
+    /** Wall-clock time, which may jump either way. */
+    long epochMillis();
+
+    RandomGenerator random();
+
+    Network network();
+
+    /** A new lane for blocking work, independent of the others. */
+    Worker worker(String name);
+
+    /** Adds a duty cycle. Cycles run in the order in which they were added. */
+    void add(DutyCycle cycle);
+
+    /** Records an event for the operator. Not for anything that happens on every order. */
+    void log(String event);
+}

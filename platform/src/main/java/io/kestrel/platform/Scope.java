@@ -1,0 +1,15 @@
+package io.kestrel.platform;
+
+/** What a key allows. */
+public enum Scope {
+    /** Trade as the account that the key's subject names. */
+    TRADE,
+    /** Read streams and status, and move consumer cursors. */
+    READ,
+    /** Fence and append to streams on the bus. */
+    PUBLISH,
+    /** Operate the cluster and move funds. */
+    ADMIN,
+    /** Be one of the cluster's own processes. */
+    NODE
+}

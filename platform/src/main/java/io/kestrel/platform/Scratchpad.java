@@ -1,0 +1,14 @@
+package io.kestrel.platform;
+
+import org.agrona.DirectBuffer;
+
+/** A few bytes outside the data folder that outlive the process but not a reboot. Calls are cheap and never block. */
+public interface Scratchpad {
+    int CAPACITY = 256;
+
+    /** What was last written, padded with zeros to {@link #CAPACITY}; all zeros after a reboot. */
+    byte[] read();
+
+    /** Replaces the contents from the start. A process killed during the call may leave a mixture of old and new. */
+    void write(int offset, DirectBuffer bytes);
+}

@@ -1,0 +1,151 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link to whichever member leads a group. It keeps a standby link to every member, and members announce their
+ * leadership on these, so a failover costs no connecting and no searching.
+ */
+public final class GroupLink {
+    private static final long PROBE_NS = 500_000_000;
+    private static final long SILENT_NS = 3_000_000_000L;
+
+    /** Hears the leader. */
+    public interface Listener {
+        /** Whatever was sent earlier may be lost, and will not be answered. See {@link GroupLink#hasLeader}. */
+        void onLeaderChange();
+
+        /** Buffers in the message are valid only during this call. */
+        void onMessage(NodeMessage message);
+    }
+
+    private final Platform platform;
+    private final Key key;
+    private final Listener listener;
+    private final Writer out = new Writer();
+    private final Map<Member, Standby> standbys = new LinkedHashMap<>();
+    private @Nullable Link leader;
+    private long term;
+
+    public GroupLink(Platform platform, List<Member> members, Key key, Listener listener) {
+        this.platform = platform;
+        this.key = key;
+        this.listener = listener;
+        members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
+    }
+
+    public void poll(long nowNs) {
+        for (Standby standby : standbys.values()) {
+            standby.poll(nowNs);
+        }
+    }
+
+    public boolean hasLeader() {
+        return leader != null;
+    }
+
+    /** Sends to the leader, or does nothing if there is none. */
+    public void send(NodeMessage message) {
+        if (leader != null) {
+            send(leader, message);
+        }
+    }
+
+    /** Why each member is not the leader, for an error message. */
+    public String describe() {
+        return standbys.values().stream().map(Standby::describe).collect(Collectors.joining("; "));
+    }
+
+    public void close() {
+        standbys.values().forEach(standby -> standby.dialer.stop());
+        leader = null;
+    }
+
+    private void send(Link link, NodeMessage message) {
+        link.send(NodeMessage.CODEC.write(message, out.clear()).view());
+    }
+
+    private void onLeadership(Link link, NodeMessage.Leadership claim) {
+        // With no leader in sight a lower term is believed too: the group may have been restored from a backup.
+        if (claim.leading() && (leader == null || claim.term() > term)) {
+            term = claim.term();
+            adopt(claim.members());
+            follow(link);
+        } else if (!claim.leading() && link.equals(leader)) {
+            follow(null);
+        }
+    }
+
+    private void adopt(List<Member> members) {
+        members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
+    }
+
+    private void follow(@Nullable Link link) {
+        leader = link;
+        listener.onLeaderChange();
+    }
+
+    private final class Standby implements Link.Listener {
+        private final Member member;
+        private final Dialer dialer;
+        private long heardNs;
+        private long probedNs;
+
+        Standby(Member member) {
+            this.member = member;
+            this.dialer = new Dialer(platform, member.address(), key, this);
+        }
+
+        void poll(long nowNs) {
+            dialer.poll(nowNs);
+            Link link = dialer.link();
+            if (link != null && nowNs - probedNs > PROBE_NS) {
+                if (probedNs - heardNs > SILENT_NS) {
+                    dialer.redial();
+                }
+                probedNs = nowNs;
+                send(link, new NodeMessage.Watch());
+            }
+        }
+
+        String describe() {
+            return member.name() + ": " + (dialer.link() == null ? dialer.lastFailure() : "connected");
+        }
+
+        @Override
+        public void onOpen(Link link) {
+            heardNs = platform.nanoTime();
+            probedNs = heardNs;
+            send(link, new NodeMessage.Watch());
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame) {
+            heardNs = platform.nanoTime();
+            NodeMessage message = NodeMessage.CODEC.decode(frame);
+            if (message instanceof NodeMessage.Leadership claim) {
+                if (link.equals(leader) && claim.leading()) {
+                    adopt(claim.members());
+                }
+                onLeadership(link, claim);
+            } else if (link.equals(leader)) {
+                listener.onMessage(message);
+            }
+        }
+
+        @Override
+        public void onClose(Link link, String cause) {
+            if (link.equals(leader)) {
+                follow(null);
+            }
+        }
+    }
+}

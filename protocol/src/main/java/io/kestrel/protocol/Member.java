@@ -1,0 +1,6 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Address;
+
+/** One node of a replicated group. */
+public record Member(String name, Address address) {}

@@ -1,0 +1,129 @@
+package io.kestrel.protocol;
+
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** What a replica and its clients say to each other. Tags below {@link #FIRST_TAG} belong to replication. */
+public sealed interface NodeMessage {
+    int FIRST_TAG = 32;
+    Codec<NodeMessage> CODEC = Codec.of(NodeMessage.class);
+
+    /** Asks for a {@link Leadership} now and after every change. */
+    @Tag(32)
+    record Watch() implements NodeMessage {}
+
+    /** A node leads once it has applied all that earlier terms committed. Of two claims, the higher term is right. */
+    @Tag(33)
+    record Leadership(long term, boolean leading, List<Member> members) implements NodeMessage {}
+
+    /** Any node answers with {@link Status}. */
+    @Tag(34)
+    record GetStatus() implements NodeMessage {}
+
+    @Tag(35)
+    record Status(NodeStatus status) implements NodeMessage {}
+
+    /** Shuts out earlier epochs and returns the {@link Tail}, in one committed step. Replies repeat the attempt. */
+    @Tag(36)
+    record Fence(String stream, long attempt, Epoch epoch) implements NodeMessage {}
+
+    /** Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log. */
+    @Tag(37)
+    record Append(String stream, long attempt, Epoch epoch, Block block) implements NodeMessage {}
+
+    /** What the receiver holds, and how much of it every consumer has durably committed. */
+    @Tag(38)
+    record Tail(String stream, long attempt, Position tail, long consumedId, Pressure pressure)
+            implements NodeMessage {}
+
+    @Tag(39)
+    record Refused(String stream, long attempt, Refusal cause) implements NodeMessage {}
+
+    /**
+     * Asks any node that is not recovering for the messages after {@code afterId}, through {@code lastId}.
+     * {@link Long#MAX_VALUE} follows the stream for good; a bounded range must be wholly held. The reader chooses the
+     * subscription's number. At most {@link #WINDOW_BYTES} and one block are sent beyond what {@link Credit} confirms.
+     */
+    @Tag(40)
+    record Subscribe(long subscription, String stream, long afterId, long lastId) implements NodeMessage {
+        public static final int WINDOW_BYTES = 2 << 20;
+    }
+
+    @Tag(41)
+    record Messages(long subscription, Block block) implements NodeMessage {}
+
+    /** The reader has dealt with this many bytes of messages since it subscribed. */
+    @Tag(42)
+    record Credit(long subscription, long bytes) implements NodeMessage {}
+
+    @Tag(43)
+    record Unsubscribe(long subscription) implements NodeMessage {}
+
+    /** Ends a subscription. The node holds the IDs after {@code trimmedId}, through {@code lastId}. */
+    @Tag(44)
+    record Unavailable(long subscription, Absence cause, long trimmedId, long lastId) implements NodeMessage {}
+
+    /** A command goes through the log. A query changes nothing, and sees all that was committed before it was sent. */
+    @Tag(45)
+    record Call(long call, boolean query, DirectBuffer body) implements NodeMessage {}
+
+    @Tag(46)
+    record Reply(long call, DirectBuffer body) implements NodeMessage {}
+
+    /** The node refuses a call or control request for good, and did nothing. */
+    @Tag(47)
+    record Rejected(long call, String cause) implements NodeMessage {}
+
+    /**
+     * A gateway's batch for the leader's log. A link may have {@link #WINDOW_BYTES} of batches that no
+     * {@link Submitted} has confirmed. A change of leader drops any number of the last ones.
+     */
+    @Tag(48)
+    record Submit(DirectBuffer batch) implements NodeMessage {
+        public static final int WINDOW_BYTES = 512 << 10;
+    }
+
+    /** The oldest unconfirmed batch, of this size, has been applied. */
+    @Tag(49)
+    record Submitted(int bytes) implements NodeMessage {}
+
+    /** An operator's request to this very node, answered with an empty {@link Reply} or {@link Rejected}. */
+    sealed interface Control extends NodeMessage {
+        long call();
+    }
+
+    /** Starts handing leadership to a member, or to the best placed one if the name is empty. */
+    @Tag(50)
+    record TransferLeadership(long call, String to) implements Control {}
+
+    /** Adds or removes one member, or changes one address. Answered once committed. */
+    @Tag(51)
+    record ChangeMembers(long call, List<Member> members) implements Control {}
+
+    @Tag(52)
+    record TakeSnapshot(long call) implements Control {}
+
+    /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
+    @Tag(53)
+    record ForceAdmission(long call) implements Control {}
+
+    /** Why a receiver did not take a fence or an append. */
+    enum Refusal {
+        NOT_LEADER,
+        STALE_TERM,
+        OTHER_CLUSTER,
+        /** The block does not start at the tail, or its epoch was never fenced. */
+        OUT_OF_ORDER,
+        /** The receiver does not take this stream, or not yet. */
+        NOT_WANTED
+    }
+
+    /** Why a node cannot supply a range. */
+    enum Absence {
+        TRIMMED,
+        NOT_YET_WRITTEN,
+        DAMAGED,
+        RECOVERING,
+        UNKNOWN_STREAM
+    }
+}

@@ -1,0 +1,51 @@
+package io.kestrel.protocol;
+
+import java.util.List;
+
+/**
+ * One replica's view of itself.
+ *
+ * @param role leader, follower, candidate or recovering
+ * @param waitingFor why the node cannot vote or its group has no leader; empty if all is well
+ * @param digest a checksum of state and output at {@code appliedIndex}
+ */
+public record NodeStatus(
+        String name,
+        String role,
+        long term,
+        String leader,
+        String waitingFor,
+        List<Member> members,
+        long lastIndex,
+        long commitIndex,
+        long appliedIndex,
+        long snapshotIndex,
+        long digest,
+        List<Output> outputs,
+        List<Input> inputs) {
+
+    /**
+     * A stream in this node's buffer. Only a leader knows {@code publishedId} and {@code consumedId}.
+     *
+     * @param stuck why publishing is not going on; empty if it is
+     * @param diskReads segments read back from disk since the process started
+     * @param peerReads blocks fetched from peers since the process started
+     */
+    public record Output(
+            String name,
+            Position last,
+            Position trimmed,
+            long publishedId,
+            long consumedId,
+            long heldBytes,
+            long diskReads,
+            long peerReads,
+            String stuck) {}
+
+    /**
+     * A stream that this group receives.
+     *
+     * @param staleRefusals fences and appends that the group has refused by term
+     */
+    public record Input(String name, Position tail, Epoch fence, long staleRefusals) {}
+}

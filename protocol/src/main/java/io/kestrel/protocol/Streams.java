@@ -1,0 +1,51 @@
+package io.kestrel.protocol;
+
+/** The names of streams. */
+public final class Streams {
+    private Streams() {}
+
+    /** {@link Request}s with frozen funds, from an order-management group to a matching group. */
+    public static String orders(int omsGroup, int matchingGroup) {
+        return "orders-" + omsGroup + "-" + matchingGroup;
+    }
+
+    /** {@link Receipt}s, from a matching group straight to every order-management group. */
+    public static String receipts(int matchingGroup) {
+        return "receipts-" + matchingGroup;
+    }
+
+    /** {@link Result}s, from a matching group to the bus. */
+    public static String results(int matchingGroup) {
+        return "results-" + matchingGroup;
+    }
+
+    /** {@link Trade}s, from an order-management group to the bus. */
+    public static String trades(int omsGroup) {
+        return "trades-" + omsGroup;
+    }
+
+    /** What an order-management group tells its traders, read by gateways. */
+    public static String reports(int omsGroup) {
+        return "reports-" + omsGroup;
+    }
+
+    /** Whether a name is safe as a folder and in logs. Consumers' names follow the same rule. */
+    public static boolean isValidName(String name) {
+        return name.matches("[a-z0-9][a-z0-9_-]{0,63}");
+    }
+
+    /** The word before the first dash of a stream's or group's name. */
+    public static String kind(String name) {
+        return name.split("-", -1)[0];
+    }
+
+    /** The first number in a stream's or group's name: for a stream, the group that produces it. */
+    public static int source(String name) {
+        return Integer.parseInt(name.split("-", -1)[1]);
+    }
+
+    /** The last number in a name: for orders, the matching group that receives them. */
+    public static int destination(String name) {
+        return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+    }
+}

@@ -1,0 +1,61 @@
+package io.kestrel.stream;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Block;
+import io.kestrel.replication.Image;
+import java.io.IOException;
+import java.io.InputStream;
+import org.agrona.DirectBuffer;
+
+/**
+ * The logic of one kind of group: deterministic, with no I/O, clock or thread. Every node gives it the same committed
+ * input in the same order. Buffers are valid only during a call. No input may make it throw, because every replica
+ * would stop at the same entry.
+ */
+public interface Machine {
+    /** Whether this group takes a stream of this name. */
+    boolean receives(String stream);
+
+    /**
+     * Takes the next messages of an input stream, each exactly once.
+     *
+     * @return false, having changed nothing, if they must wait; they will be offered again
+     */
+    boolean onBlock(String stream, Block block, long timeMs);
+
+    /** Takes a gateway's batch. */
+    default void onSubmit(DirectBuffer batch, long timeMs) {}
+
+    /**
+     * Checks a call on the leader before it enters the log.
+     *
+     * @return why it is refused, or empty
+     * @throws MalformedException if the body does not decode
+     */
+    String vet(Identity caller, boolean query, DirectBuffer body);
+
+    /** Applies a vetted command and returns its reply. A caller who gets no reply sends it again. */
+    DirectBuffer onCommand(DirectBuffer body, long timeMs);
+
+    /** Answers a vetted query on the leader alone, changing nothing. A reply is at most 1 MiB. */
+    DirectBuffer onQuery(DirectBuffer body);
+
+    /** How much of an input stream its sender may trim, given that this group has committed it through the tail. */
+    default long consumedId(String stream, long tailId) {
+        return tailId;
+    }
+
+    /** The highest ID of an output stream that a trim may remove. */
+    default long trimLimit(String stream) {
+        return Long.MAX_VALUE;
+    }
+
+    /** A cheap checksum of the state, equal on replicas that have applied the same input, restored or not. */
+    long digest();
+
+    /** Starts a snapshot. It is read to its end, or this machine is discarded, before another starts. */
+    Image image();
+
+    /** Loads an image into a new machine. The bytes are checked as they are read, and end with the image. */
+    void restore(InputStream image) throws IOException;
+}

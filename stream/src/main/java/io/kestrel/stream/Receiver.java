@@ -1,0 +1,35 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Pressure;
+
+/** Where a stream is published: the built-in bus, another group or Kafka. Calls and callbacks are on the loop. */
+public interface Receiver {
+    /** Abandons any earlier session, shuts out older epochs, then reports the tail. */
+    void fence(Epoch epoch, Session session);
+
+    /** Sends the block that follows the last one. The block is valid only during the call, and may be empty. */
+    void append(Block block);
+
+    /** Abandons the session. Its callbacks stop. */
+    void release();
+
+    void poll(long nowNs);
+
+    /** How long a fence or an append may go unanswered before the publisher fences again. */
+    long timeoutNs();
+
+    /** The publisher's side of one fence. */
+    interface Session {
+        /** The receiver durably holds the stream through {@code tail}. The first call answers the fence. */
+        void onTail(Position tail, long consumedId, Pressure pressure);
+
+        /** The session is over, and the fate of its unanswered appends is unknown. */
+        void onFailure(String cause);
+
+        /** Runs {@code confirmed} once a quorum round that starts after this call proves that the epoch still leads. */
+        void confirmLeadership(Runnable confirmed);
+    }
+}

@@ -1,0 +1,30 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Position;
+
+/** Where a group reads a stream that another has published. Calls and callbacks are on the loop. */
+public interface Source {
+    /** Abandons any earlier reading and starts after this position. Failures of the source are retried inside. */
+    void readAfter(Position position, Sink sink);
+
+    /** The reader has dealt with this many more bytes of messages, which makes room for more. */
+    void credit(int bytes);
+
+    /** The group has durably committed the effects of every message through {@code id}. */
+    void commit(long id);
+
+    /** Abandons the reading. Its callbacks stop. */
+    void release();
+
+    void poll(long nowNs);
+
+    /** Takes what a source reads. */
+    interface Sink {
+        /** The block follows the last one, and is valid only during the call. */
+        void onBlock(Block block);
+
+        /** The reading is over: the next message is trimmed, or differs from what the reader has seen. */
+        void onFailure(String cause);
+    }
+}
