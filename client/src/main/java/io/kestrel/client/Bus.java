@@ -1,0 +1,20 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.BusCall;
+import java.time.Duration;
+
+/**
+ * The published streams, {@code results-N} and {@code trades-N}, on the built-in bus or on Kafka. Calls block and may
+ * come from any thread. They throw {@link KestrelException} if refused or not answered in time.
+ */
+public interface Bus extends AutoCloseable {
+    /** Starts reading where the chain stands, without holding the trim. Does not wait for the bus. */
+    StreamReader read(String stream, Chain from);
+
+    /** Registers, moves or retires a consumer, or describes a stream. Returns the positions after the call. */
+    BusCall.Cursors call(BusCall call, Duration timeout);
+
+    /** Also closes the readers. */
+    @Override
+    void close();
+}

@@ -1,0 +1,159 @@
+package io.kestrel.client;
+
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.GroupLink;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one stream from a group's leader, across failovers, delivering each message once and in order. Calls and
+ * callbacks are on the platform's loop.
+ *
+ * <p>The reader sets the pace: it is sent at most two {@link NodeMessage.Subscribe#WINDOW_BYTES} and two blocks more
+ * than it has given {@link #credit} for.
+ */
+public final class Subscription {
+    private static final long RETRY_NS = 10_000_000;
+    private static final int CREDIT_STEP_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 8;
+
+    /** Takes what is read. It may call the subscription. */
+    public interface Sink {
+        /** The block follows the last one, is not empty, and is valid only during the call. */
+        void onBlock(Block block);
+
+        /** The reading is over: the next message is trimmed ({@link RangeUnavailableException}) or differs. */
+        void onFailure(KestrelException cause);
+    }
+
+    private final Platform platform;
+    private final String stream;
+    private final GroupLink group;
+    private @Nullable Sink sink;
+    private Chain chain = Chain.after(0);
+    private long number;
+    private boolean subscribed;
+    private long retryNs;
+    private long uncreditedBytes;
+    private long receivedBytes;
+    private long confirmedBytes;
+    private String lastAbsence = "";
+
+    public Subscription(Platform platform, List<Member> members, Key key, String stream) {
+        this.platform = platform;
+        this.stream = stream;
+        this.group = new GroupLink(platform, members, key, new Deliveries());
+    }
+
+    /** Abandons any earlier reading, with the credit that it was owed, and starts where the chain stands. */
+    public void read(Chain from, Sink to) {
+        release();
+        chain = from;
+        sink = to;
+        uncreditedBytes = 0;
+        retryNs = platform.nanoTime();
+        subscribe();
+    }
+
+    /** The reader has dealt with this many more bytes, counted as {@code block.messages().capacity()}. */
+    public void credit(int bytes) {
+        uncreditedBytes -= bytes;
+        // Bytes that an earlier leader delivered are credited first, and mean nothing to this one.
+        long dealtWithBytes = receivedBytes - uncreditedBytes;
+        if (subscribed && dealtWithBytes - confirmedBytes >= CREDIT_STEP_BYTES) {
+            confirmedBytes = dealtWithBytes;
+            group.send(new NodeMessage.Credit(number, confirmedBytes));
+        }
+    }
+
+    /** Abandons the reading and keeps the links. Callbacks stop. */
+    public void release() {
+        if (subscribed) {
+            group.send(new NodeMessage.Unsubscribe(number));
+        }
+        subscribed = false;
+        sink = null;
+    }
+
+    public void poll(long nowNs) {
+        group.poll(nowNs);
+        if (nowNs - retryNs >= 0) {
+            subscribe();
+        }
+    }
+
+    /** Why nothing may be arriving, for an error message. */
+    public String describe() {
+        return group.describe() + lastAbsence;
+    }
+
+    public void close() {
+        release();
+        group.close();
+    }
+
+    private void subscribe() {
+        if (sink != null && !subscribed && group.hasLeader() && uncreditedBytes <= NodeMessage.Subscribe.WINDOW_BYTES) {
+            subscribed = true;
+            receivedBytes = 0;
+            confirmedBytes = 0;
+            group.send(new NodeMessage.Subscribe(++number, stream, chain.lastId(), Long.MAX_VALUE));
+        }
+    }
+
+    private final class Deliveries implements GroupLink.Listener {
+        @Override
+        public void onLeaderChange() {
+            subscribed = false;
+            subscribe();
+        }
+
+        @Override
+        public void onMessage(NodeMessage message) {
+            Sink reader = sink;
+            if (reader == null || !subscribed) {
+                return;
+            }
+            if (message instanceof NodeMessage.Messages messages && messages.subscription() == number) {
+                onBlock(messages.block(), reader);
+            } else if (message instanceof NodeMessage.Unavailable absent && absent.subscription() == number) {
+                onUnavailable(absent, reader);
+            } else if (message instanceof NodeMessage.Rejected rejected && rejected.call() == number) {
+                fail(reader, new KestrelException("reading " + stream + " was refused: " + rejected.cause()));
+            }
+        }
+
+        private void onBlock(Block block, Sink reader) {
+            Chain.requireIntact(stream, block);
+            lastAbsence = "";
+            Optional<KestrelException> fault = chain.advance(stream, block);
+            if (fault.isPresent()) {
+                fail(reader, fault.get());
+            } else if (block.count() > 0) {
+                receivedBytes += block.messages().capacity();
+                uncreditedBytes += block.messages().capacity();
+                reader.onBlock(block);
+            }
+        }
+
+        private void onUnavailable(NodeMessage.Unavailable absent, Sink reader) {
+            subscribed = false;
+            var cause = new RangeUnavailableException(stream, absent);
+            if (absent.cause() == NodeMessage.Absence.TRIMMED) {
+                fail(reader, cause);
+            } else {
+                lastAbsence = "; " + cause.getMessage();
+                retryNs = platform.nanoTime() + RETRY_NS;
+            }
+        }
+
+        private void fail(Sink reader, KestrelException cause) {
+            release();
+            reader.onFailure(cause);
+        }
+    }
+}
