@@ -1,0 +1,170 @@
+package io.kestrel.matching;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.TimeInForce;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The matching rules in their plainest form. Tests, the simulator and {@code verify} compare the real books with it, so
+ * it shares no code with them.
+ */
+public final class ReferenceMatcher {
+    private record OrderId(int instrument, int account, long request) {}
+
+    private record Side(int instrument, boolean buy) {}
+
+    private record Owner(int instrument, int account) {}
+
+    private static final class Order {
+        final OrderId id;
+        final boolean buy;
+        final long price;
+        final long sequence;
+        long open;
+
+        Order(Request request, long sequence) {
+            id = new OrderId(request.instrument, request.account, request.number);
+            buy = request.buy;
+            price = request.price;
+            open = request.quantity;
+            this.sequence = sequence;
+        }
+    }
+
+    private final Map<OrderId, Order> open = new HashMap<>();
+    private final Map<Side, TreeSet<Order>> sides = new HashMap<>();
+    private final Map<Owner, Set<Order>> owned = new HashMap<>();
+    private List<Result> results = List.of();
+    private long sequence;
+
+    /** Applies a request and returns its results. Sequences must rise from call to call. */
+    public List<Result> apply(long sequence, Request request) {
+        this.sequence = sequence;
+        results = new ArrayList<>();
+        Order target = open.get(new OrderId(request.instrument, request.account, request.target));
+        if (request.action == Action.NEW) {
+            enter(request);
+        } else if (request.action == Action.CANCEL_ALL) {
+            List.copyOf(ownedBy(request.instrument, request.account)).forEach(this::cancel);
+        } else if (target == null) {
+            emit(Result.Kind.MISSED, new OrderId(request.instrument, request.account, request.number), 0);
+        } else if (request.action == Action.REDUCE && request.quantity < target.open) {
+            target.open -= request.quantity;
+            emit(Result.Kind.REDUCED, target.id, request.quantity);
+        } else {
+            cancel(target);
+            if (request.action == Action.REPLACE) {
+                enter(request);
+            }
+        }
+        return results;
+    }
+
+    public int restingOrders() {
+        return open.size();
+    }
+
+    /** The lots that an order still has in the book, or 0. */
+    public long openQuantity(int instrument, int account, long request) {
+        Order order = open.get(new OrderId(instrument, account, request));
+        return order == null ? 0 : order.open;
+    }
+
+    private void enter(Request request) {
+        Order taker = new Order(request, sequence);
+        TreeSet<Order> makers = side(request.instrument, !request.buy);
+        boolean mayTrade = request.tif == TimeInForce.FOK ? canFill(taker, makers) : request.tif != TimeInForce.POST;
+        while (mayTrade && taker.open > 0 && !makers.isEmpty() && trades(taker, makers.first())) {
+            fill(taker, makers.first());
+        }
+        if (taker.open == 0) {
+            return;
+        }
+        boolean crossed = !makers.isEmpty() && crosses(taker, makers.first());
+        if (crossed || request.tif == TimeInForce.IOC || request.tif == TimeInForce.FOK) {
+            emit(Result.Kind.CANCELLED, taker.id, taker.open);
+        } else {
+            open.put(taker.id, taker);
+            side(request.instrument, request.buy).add(taker);
+            ownedBy(request.instrument, request.account).add(taker);
+        }
+    }
+
+    private static boolean canFill(Order taker, TreeSet<Order> makers) {
+        long wanted = taker.open;
+        for (Order maker : makers) {
+            if (!trades(taker, maker)) {
+                return false;
+            }
+            wanted -= maker.open;
+            if (wanted <= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean crosses(Order taker, Order maker) {
+        return taker.buy ? maker.price <= taker.price : maker.price >= taker.price;
+    }
+
+    private static boolean trades(Order taker, Order maker) {
+        return crosses(taker, maker) && taker.id.account != maker.id.account;
+    }
+
+    private void fill(Order taker, Order maker) {
+        Result fill = emit(Result.Kind.FILL, taker.id, Math.min(taker.open, maker.open));
+        fill.takerBuys = taker.buy;
+        fill.makerAccount = maker.id.account;
+        fill.makerRequest = maker.id.request;
+        fill.price = maker.price;
+        taker.open -= fill.quantity;
+        maker.open -= fill.quantity;
+        if (maker.open == 0) {
+            remove(maker);
+        }
+    }
+
+    private void cancel(Order order) {
+        emit(Result.Kind.CANCELLED, order.id, order.open);
+        remove(order);
+    }
+
+    private void remove(Order order) {
+        open.remove(order.id);
+        side(order.id.instrument, order.buy).remove(order);
+        ownedBy(order.id.instrument, order.id.account).remove(order);
+    }
+
+    private TreeSet<Order> side(int instrument, boolean buy) {
+        return sides.computeIfAbsent(new Side(instrument, buy), side -> {
+            Comparator<Order> byPrice = Comparator.comparingLong(order -> order.price);
+            return new TreeSet<>((buy ? byPrice.reversed() : byPrice).thenComparingLong(order -> order.sequence));
+        });
+    }
+
+    private Set<Order> ownedBy(int instrument, int account) {
+        return owned.computeIfAbsent(new Owner(instrument, account), owner -> new LinkedHashSet<>());
+    }
+
+    private Result emit(Result.Kind kind, OrderId id, long quantity) {
+        Result result = new Result();
+        result.kind = kind;
+        result.sequence = sequence;
+        result.instrument = id.instrument;
+        result.account = id.account;
+        result.request = id.request;
+        result.quantity = quantity;
+        results.add(result);
+        return result;
+    }
+}
