@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -41,7 +42,7 @@ public final class ReferenceMatcher {
     }
 
     private final Map<OrderId, Order> open = new HashMap<>();
-    private final Map<Side, TreeSet<Order>> sides = new HashMap<>();
+    private final Map<Side, NavigableSet<Order>> sides = new HashMap<>();
     private final Map<Owner, Set<Order>> owned = new HashMap<>();
     private List<Result> results = List.of();
     private long sequence;
@@ -81,7 +82,7 @@ public final class ReferenceMatcher {
 
     private void enter(Request request) {
         Order taker = new Order(request, sequence);
-        TreeSet<Order> makers = side(request.instrument, !request.buy);
+        NavigableSet<Order> makers = side(request.instrument, !request.buy);
         boolean mayTrade = request.tif == TimeInForce.FOK ? canFill(taker, makers) : request.tif != TimeInForce.POST;
         while (mayTrade && taker.open > 0 && !makers.isEmpty() && trades(taker, makers.first())) {
             fill(taker, makers.first());
@@ -99,7 +100,7 @@ public final class ReferenceMatcher {
         }
     }
 
-    private static boolean canFill(Order taker, TreeSet<Order> makers) {
+    private static boolean canFill(Order taker, NavigableSet<Order> makers) {
         long wanted = taker.open;
         for (Order maker : makers) {
             if (!trades(taker, maker)) {
@@ -145,7 +146,7 @@ public final class ReferenceMatcher {
         ownedBy(order.id.instrument, order.id.account).remove(order);
     }
 
-    private TreeSet<Order> side(int instrument, boolean buy) {
+    private NavigableSet<Order> side(int instrument, boolean buy) {
         return sides.computeIfAbsent(new Side(instrument, buy), side -> {
             Comparator<Order> byPrice = Comparator.comparingLong(order -> order.price);
             return new TreeSet<>((buy ? byPrice.reversed() : byPrice).thenComparingLong(order -> order.sequence));

@@ -149,7 +149,7 @@ final class MemoryImage implements Image {
     }
 
     private static ByteBuffer read(DataInputStream in, ByteBuffer buffer, int bytes) throws IOException {
-        in.readFully(buffer.array(), 0, bytes);
+        in.readFully(buffer.array(), buffer.arrayOffset(), bytes);
         return buffer.clear().limit(bytes);
     }
 
