@@ -1,0 +1,77 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Identity;
+
+/** An order-management group's commands and queries. Any of them may be answered with {@link OmsReply.Failed}. */
+public sealed interface OmsCall {
+    Codec<OmsCall> CODEC = Codec.of(OmsCall.class);
+
+    /**
+     * An operator's change, answered with {@link OmsReply.Done}. It needs an admin key, and {@code by} must be that
+     * key's identity, which goes into the audit trail.
+     */
+    @Tag(1)
+    record Admin(Identity by, OmsChange change) implements OmsCall {}
+
+    /** From a node. Matching group 0 stands for this group's own streams, and so for every instrument. */
+    @Tag(2)
+    record SetPressure(int matchingGroup, Pressure level) implements OmsCall {}
+
+    /** From a node: only brings the log's time to the machine, so that a dead gateway's lease runs out. */
+    @Tag(3)
+    record Tick() implements OmsCall {}
+
+    /** Changes nothing, and needs a read, admin or node key. Pages start after a key: 0 for the first page. */
+    sealed interface Query extends OmsCall {}
+
+    /** Answered with {@link OmsReply.Venue}. */
+    @Tag(16)
+    record GetVenue() implements Query {}
+
+    /** Answered with {@link OmsReply.Instruments}. */
+    @Tag(17)
+    record GetInstruments(int afterId) implements Query {}
+
+    /**
+     * The holdings after (account, asset), in that order, through {@code lastAccount}. Asset -1 starts at the account's
+     * first. Answered with {@link OmsReply.Balances}.
+     */
+    @Tag(18)
+    record GetBalances(int account, int afterAsset, int lastAccount) implements Query {
+        public static GetBalances all() {
+            return new GetBalances(1, -1, AccountRange.MAX_ACCOUNT);
+        }
+
+        public static GetBalances of(int account) {
+            return new GetBalances(account, -1, account);
+        }
+
+        public GetBalances after(OmsReply.Balances page) {
+            return new GetBalances(page.resumeAccount(), page.resumeAfterAsset(), lastAccount);
+        }
+    }
+
+    /** Answered with {@link OmsReply.OpenOrders}. */
+    @Tag(19)
+    record GetOpenOrders(int account, long afterRequest) implements Query {}
+
+    /** Answered with {@link OmsReply.OrderState}. */
+    @Tag(20)
+    record GetOrder(int account, long request) implements Query {}
+
+    /** Answered with {@link OmsReply.Totals}. Start with zeros, and go on with that reply's {@code next}. */
+    @Tag(21)
+    record GetTotals(int account, long afterRequest) implements Query {}
+
+    /** Answered with {@link OmsReply.Revocations}. {@code skip} is how many the caller has already. */
+    @Tag(22)
+    record GetRevocations(int skip) implements Query {}
+
+    /** Answered with {@link OmsReply.AuditTrail}. */
+    @Tag(23)
+    record GetAuditTrail(long afterNumber) implements Query {}
+
+    /** Answered with {@link OmsReply.Accounts}. */
+    @Tag(24)
+    record GetAccounts(int afterAccount) implements Query {}
+}

@@ -1,0 +1,59 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Identity;
+import java.util.List;
+
+/**
+ * What an operator may change in an order-management group, sent inside {@link OmsCall.Admin}. Each is idempotent, and
+ * is applied wholly or not at all. Changes that name accounts go to the group that holds them; the others go to every
+ * group.
+ */
+public sealed interface OmsChange {
+    /** The most items in the list of one change. */
+    int MAX_ITEMS = 10_000;
+
+    /**
+     * Deposits and withdrawals, applied in order under one idempotency key of 1 to 128 characters. A key is never
+     * forgotten: sending it again gives the first reply, a refusal too, or an error if the movements differ.
+     */
+    @Tag(1)
+    record Transfer(String key, List<Movement> movements) implements OmsChange {}
+
+    /** A deposit if the amount is positive, a withdrawal if it is negative. */
+    record Movement(int account, int asset, long amount) {}
+
+    /**
+     * The most of each asset that deposits into this group, less withdrawals from it, may come to. The caps of all
+     * groups must add up to {@link Long#MAX_VALUE} at most. It is zero until set.
+     */
+    @Tag(2)
+    record SetSupplyCap(long cap) implements OmsChange {}
+
+    /** An instrument that is listed already must be given exactly as it was. */
+    @Tag(3)
+    record ListInstruments(List<Instrument> instruments) implements OmsChange {}
+
+    /** No account may be added to two groups. */
+    @Tag(4)
+    record AddAccounts(AccountRange accounts) implements OmsChange {}
+
+    /** Instrument 0 is the venue. */
+    @Tag(5)
+    record SetTrading(int instrument, TradingState state) implements OmsChange {}
+
+    /** A stopped account's orders and withdrawals are refused; it can still cancel. Its orders may be cancelled too. */
+    @Tag(6)
+    record StopAccount(int account, boolean stopped, boolean cancelOrders) implements OmsChange {}
+
+    /** Zero is no limit. Account 0 sets the limits of the accounts that have none of their own. */
+    @Tag(7)
+    record SetLimits(int account, int ordersPerSecond, int openOrders) implements OmsChange {}
+
+    /** Revokes one key for good. A session that logged in with it ends. */
+    @Tag(8)
+    record Revoke(Identity key) implements OmsChange {}
+
+    /** Applies this version of the rules to everything later in the log. The version never falls. */
+    @Tag(9)
+    record SetRules(int version) implements OmsChange {}
+}

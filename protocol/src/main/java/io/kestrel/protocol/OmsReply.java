@@ -1,0 +1,119 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Identity;
+import java.util.List;
+
+/** The replies to {@link OmsCall}s. A page says whether there is {@code more}. */
+public sealed interface OmsReply {
+    Codec<OmsReply> CODEC = Codec.of(OmsReply.class);
+
+    /** {@code repeated} says that a transfer's key had been applied before. */
+    @Tag(1)
+    record Done(boolean repeated) implements OmsReply {}
+
+    /** Nothing was changed. */
+    @Tag(2)
+    record Failed(String cause) implements OmsReply {}
+
+    /** The group's settings, and the accounts that are placed in it. */
+    @Tag(3)
+    record Venue(
+            int group,
+            int rulesVersion,
+            long supplyCap,
+            TradingState state,
+            List<AccountRange> accounts,
+            int instruments,
+            int ordersPerSecond,
+            int openOrdersLimit,
+            long openOrders,
+            long awaitingReceipt,
+            long lastReportId,
+            long skippedItems)
+            implements OmsReply {}
+
+    @Tag(4)
+    record Instruments(List<Listing> listings, boolean more) implements OmsReply {}
+
+    /** An instrument, what operators allow on it, and the pressure that applies to it. */
+    record Listing(Instrument instrument, TradingState state, Pressure pressure) {}
+
+    /** A page may be empty although there is more. See {@link OmsCall.GetBalances#after}. */
+    @Tag(5)
+    record Balances(List<Balance> balances, boolean more, int resumeAccount, int resumeAfterAsset)
+            implements OmsReply {}
+
+    /** One account's holding of one asset. */
+    record Balance(int account, int asset, long available, long frozen) {}
+
+    /**
+     * Orders by request number, as of the account's report {@code lastReport} and ID {@code streamId} of the reports
+     * stream. Those whose "accepted" is still to come are included. Reports carry an order's whole state, so a trader
+     * may read later pages at later times and then apply every report after the first page's.
+     */
+    @Tag(6)
+    record OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more)
+            implements OmsReply {}
+
+    /** An open order. The fields mean what they do in a {@link Report}. */
+    record Order(long request, int instrument, boolean buy, long price, long open, long filled, long improvement) {}
+
+    /**
+     * What has become of one request.
+     *
+     * @param outcome the refusal, at stage {@link Stage#REFUSED}
+     * @param group with {@code sequence}: zero unless the request was accepted and is in the resend window
+     * @param order the order at stage {@link Stage#OPEN}, or at {@link Stage#PENDING} if the request enters one
+     */
+    @Tag(7)
+    record OrderState(Stage stage, Outcome outcome, int group, long sequence, List<Order> order) implements OmsReply {}
+
+    /** How far a request has come. */
+    enum Stage {
+        /** The account has not used this number. */
+        UNUSED,
+        /** Funded, and on its way to matching. */
+        PENDING,
+        OPEN,
+        REFUSED,
+        /** Nothing of it is open. Before the resend window this covers refusals too. */
+        CLOSED
+    }
+
+    /**
+     * One page's share of each asset's totals: add up all pages. They show one moment only if every page has the same
+     * {@code version}, which changes whenever funds move.
+     */
+    @Tag(8)
+    record Totals(long version, List<AssetTotal> assets, boolean more, OmsCall.GetTotals next) implements OmsReply {}
+
+    /**
+     * In one group, {@code frozen} equals {@code needed} by open orders. Over all groups, once they have applied the
+     * same results, {@code available + frozen} equals {@code deposited}, which is net of withdrawals.
+     */
+    record AssetTotal(int asset, long deposited, long available, long frozen, long needed) {}
+
+    /** Oldest first. */
+    @Tag(9)
+    record Revocations(List<Identity> keys, boolean more) implements OmsReply {}
+
+    /** Entries are numbered from 1. Those before {@code firstHeld} have been dropped. */
+    @Tag(10)
+    record AuditTrail(long firstHeld, List<AuditEntry> entries, boolean more) implements OmsReply {}
+
+    /** Who did what. {@code error} is empty unless the change failed. */
+    record AuditEntry(long number, long timeMs, Identity by, String action, String error) {}
+
+    @Tag(11)
+    record Accounts(List<Account> accounts, boolean more) implements OmsReply {}
+
+    /** An account's counters, and the limits that apply to it. */
+    record Account(
+            int account,
+            long lastRequest,
+            long lastReport,
+            int openOrders,
+            boolean stopped,
+            int ordersPerSecond,
+            int openOrdersLimit) {}
+}

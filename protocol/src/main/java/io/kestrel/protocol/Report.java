@@ -1,0 +1,249 @@
+package io.kestrel.protocol;
+
+import java.util.Locale;
+
+/**
+ * One message of a reports stream. It starts with its account as a varint, so a gateway can skip the rest. Mutable so
+ * that one instance can serve a whole block.
+ */
+@SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
+public final class Report {
+    /** A resend of one of an account's latest this many requests gets its original answer. */
+    public static final int RESEND_WINDOW = 64;
+
+    /** What is reported. The first six kinds are numbered. */
+    public enum Kind {
+        /** Has request, group and sequence. */
+        ACCEPTED,
+        /** Has request and outcome. */
+        REFUSED,
+        /** Has the order's fields, price, quantity and maker. */
+        FILL,
+        /** Has the order's fields, quantity and cause. */
+        CANCELLED,
+        /** Has the order's fields, quantity and cause. */
+        REDUCED,
+        /** Has request and instrument. */
+        MISSED,
+        /** The original answer again: request, outcome, and group and sequence if it was accepted. */
+        RESENT,
+        /** A numbering error: request, outcome and lastRequest. */
+        MISNUMBERED,
+        /** Has token, session, lastRequest and lastReport. The account's other connections are to be closed. */
+        LOGGED_IN,
+        /** Has token and outcome. */
+        LOGIN_REFUSED,
+        /** Order management has ended the session of this token: token and outcome. */
+        SESSION_ENDED;
+
+        /** Whether a report of this kind has a number, and is sent again to a trader who missed it. */
+        public boolean isNumbered() {
+            return ordinal() <= MISSED.ordinal();
+        }
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final int KIND_MASK = 15;
+    private static final int BUY = 16;
+    private static final int MAKER = 32;
+    private static final int TRADED = 64;
+    private static final int ECHOED = 128;
+
+    public int account;
+    public Kind kind = Kind.ACCEPTED;
+    /** Consecutive from 1 for each account. Zero in the kinds that are not numbered. */
+    public long number;
+    /** The request that is answered or missed, or that entered the order. */
+    public long request;
+    /** {@link Outcome#ACCEPTED} in the kinds that have none. */
+    public Outcome outcome = Outcome.ACCEPTED;
+
+    public int group;
+    public long sequence;
+
+    public int instrument;
+    public boolean buy;
+    public long orderPrice;
+    /** The order's lots that are open after this report. */
+    public long open;
+    /** The order's lots that have traded, this report included. */
+    public long filled;
+    /**
+     * Ticks times lots by which those fills beat {@link #orderPrice}, at most {@link Long#MAX_VALUE}. A buy's average
+     * price is {@code orderPrice - improvement / filled}; a sell's has a plus.
+     */
+    public long improvement;
+
+    /** The price of a fill. */
+    public long price;
+    /** The lots filled, cancelled or taken off. */
+    public long quantity;
+    /** Whether the filled order was resting. */
+    public boolean maker;
+    /** The request that cancelled or reduced the order, which may be its own. Zero if unknown, or a disconnect. */
+    public long cause;
+
+    /** Whether {@link #echo} is set: the request that was answered, missed or the cause, if its session asked. */
+    public boolean echoed;
+
+    public final Request echo = new Request();
+
+    /** Unnumbered answers are for the session that asked; every unnumbered kind has a session or a token. */
+    public long session;
+
+    public long token;
+    public long lastRequest;
+    public long lastReport;
+
+    /** Writes the fields of its kind, and ignores the others. */
+    public void write(Writer out) {
+        boolean execution = kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED;
+        int flags = execution ? (buy ? BUY : 0) | (filled != 0 ? TRADED : 0) : 0;
+        flags |= (kind == Kind.FILL && maker ? MAKER : 0) | (echoed ? ECHOED : 0);
+        out.varint(account).u8(kind.ordinal() | flags);
+        if (kind.isNumbered()) {
+            out.varint(number).varint(request);
+        }
+        if (execution) {
+            writeExecution(out);
+        } else if (kind == Kind.ACCEPTED) {
+            out.varint(group).varint(sequence);
+        } else {
+            writeRareKind(out);
+        }
+        if (echoed) {
+            echo.write(out);
+        }
+    }
+
+    private void writeExecution(Writer out) {
+        out.varint(instrument).varint(orderPrice).varint(quantity);
+        if (kind != Kind.CANCELLED) {
+            out.varint(open);
+        }
+        if (filled != 0) {
+            out.varint(filled).varint(improvement);
+        }
+        if (kind != Kind.FILL) {
+            // A cause follows its order, mostly closely.
+            out.varint(cause == 0 ? 0 : cause - request + 1);
+        } else if (!maker) {
+            out.varint(buy ? orderPrice - price : price - orderPrice);
+        }
+    }
+
+    private void writeRareKind(Writer out) {
+        switch (kind) {
+            case REFUSED -> out.u8(outcome.ordinal());
+            case MISSED -> out.varint(instrument);
+            case RESENT ->
+                out.varint(session)
+                        .varint(request)
+                        .u8(outcome.ordinal())
+                        .varint(group)
+                        .varint(sequence);
+            case MISNUMBERED ->
+                out.varint(session).varint(request).u8(outcome.ordinal()).varint(lastRequest);
+            case LOGGED_IN ->
+                out.varint(token).varint(session).varint(lastRequest).varint(lastReport);
+            default -> out.varint(token).u8(outcome.ordinal());
+        }
+    }
+
+    /** Fields that the kind does not use become zero. */
+    public Report read(Reader in) {
+        account = in.count();
+        int head = in.u8();
+        kind = Reader.choice(KINDS, head & KIND_MASK);
+        buy = (head & BUY) != 0;
+        maker = (head & MAKER) != 0;
+        echoed = (head & ECHOED) != 0;
+        outcome = Outcome.ACCEPTED;
+        group = instrument = 0;
+        sequence = orderPrice = open = filled = improvement = price = quantity = cause = 0;
+        session = token = lastRequest = lastReport = 0;
+        number = kind.isNumbered() ? in.varint() : 0;
+        request = kind.isNumbered() ? in.varint() : 0;
+        switch (kind) {
+            case ACCEPTED -> {
+                group = in.count();
+                sequence = in.varint();
+            }
+            case FILL, CANCELLED, REDUCED -> readExecution(in, (head & TRADED) != 0);
+            default -> readRareKind(in);
+        }
+        if (echoed) {
+            echo.read(in);
+        }
+        return this;
+    }
+
+    private void readExecution(Reader in, boolean traded) {
+        instrument = in.count();
+        orderPrice = in.varint();
+        quantity = in.varint();
+        open = kind == Kind.CANCELLED ? 0 : in.varint();
+        if (traded) {
+            filled = in.varint();
+            improvement = in.varint();
+        }
+        if (kind == Kind.FILL) {
+            long better = maker ? 0 : in.varint();
+            price = buy ? orderPrice - better : orderPrice + better;
+        } else {
+            long distance = in.varint();
+            cause = distance == 0 ? 0 : request + distance - 1;
+        }
+    }
+
+    private void readRareKind(Reader in) {
+        switch (kind) {
+            case REFUSED -> outcome = in.choice(OUTCOMES);
+            case MISSED -> instrument = in.count();
+            case RESENT, MISNUMBERED -> {
+                session = in.varint();
+                request = in.varint();
+                outcome = in.choice(OUTCOMES);
+                if (kind == Kind.RESENT) {
+                    group = in.count();
+                    sequence = in.varint();
+                } else {
+                    lastRequest = in.varint();
+                }
+            }
+            case LOGGED_IN -> {
+                token = in.varint();
+                session = in.varint();
+                lastRequest = in.varint();
+                lastReport = in.varint();
+            }
+            default -> {
+                token = in.varint();
+                outcome = in.choice(OUTCOMES);
+            }
+        }
+    }
+
+    /** The kind and its fields, for logs and for tailing a stream. */
+    @Override
+    public String toString() {
+        String order = " instrument=" + instrument + (buy ? " buy" : " sell") + " order_price=" + orderPrice
+                + " quantity=" + quantity + " filled=" + filled + " open=" + open;
+        String answer = " outcome=" + outcome.label();
+        String position = " group=" + group + " sequence=" + sequence;
+        return kind.name().toLowerCase(Locale.ROOT) + " account=" + account
+                + (kind.isNumbered() ? " number=" + number + " request=" + request : "")
+                + switch (kind) {
+                    case ACCEPTED -> position;
+                    case REFUSED, LOGIN_REFUSED, SESSION_ENDED -> answer;
+                    case FILL -> order + " price=" + price + (maker ? " maker" : " taker");
+                    case CANCELLED, REDUCED -> order + " cause=" + cause;
+                    case MISSED -> " instrument=" + instrument;
+                    case RESENT -> " request=" + request + answer + position;
+                    case MISNUMBERED -> " request=" + request + answer + " last_request=" + lastRequest;
+                    case LOGGED_IN ->
+                        " session=" + session + " last_request=" + lastRequest + " last_report=" + lastReport;
+                };
+    }
+}

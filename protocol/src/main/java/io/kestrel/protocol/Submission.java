@@ -1,0 +1,112 @@
+package io.kestrel.protocol;
+
+/**
+ * One item of a {@link NodeMessage.Submit} batch. The static methods append an item, with its length byte, to a batch;
+ * an instance reads them. Submitting an item again is harmless, so after a change of leader a gateway sends every
+ * unconfirmed batch again, in order, each behind a {@link #replay} item.
+ */
+@SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
+public final class Submission {
+    /** A gateway with cancel-on-disconnect sessions sends a {@link #lease} at least this often. */
+    public static final long LEASE_RENEWAL_MS = 500;
+    /** A gateway that has been silent for this much log time is taken for dead. */
+    public static final long LEASE_MS = 5_000;
+
+    public static final int ATTEMPT_BITS = 24;
+    /** The account's orders are cancelled if the session ends other than by a later login. */
+    public static final int CANCEL_ON_DISCONNECT = 1;
+    /** The session's requests are repeated in the reports that they cause, as FIX needs. */
+    public static final int ECHO = 2;
+    /** The login may fence another client. */
+    public static final int TAKE_OVER = 4;
+
+    /** What an item is. */
+    public enum Kind {
+        REQUEST,
+        LOGIN,
+        DISCONNECT,
+        LEASE,
+        REPLAY
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+
+    public Kind kind = Kind.REQUEST;
+    public final Request request = new Request();
+    public int account;
+    public long session;
+    public long token;
+    public int keySerial;
+    public long gateway;
+    public int options;
+
+    /** A request of a session, which is at least 1. It does nothing unless that is the account's live session. */
+    public static void request(Writer batch, long session, Request request) {
+        request.write(batch.beginMessage().varint(session));
+        batch.endMessage();
+    }
+
+    /**
+     * Starts a session and fences the account's older one. Answered with {@link Report.Kind#LOGGED_IN} or
+     * {@link Report.Kind#LOGIN_REFUSED}. A login is refused as {@link Outcome#FENCED} if the account's latest one was a
+     * later attempt of the same client, or was another client's and this one lacks {@link #TAKE_OVER}.
+     *
+     * @param token the client's random ID, above its count of attempts in the low {@link #ATTEMPT_BITS}
+     * @param gateway random, and new each time that the gateway's process starts
+     * @param options any of {@link #CANCEL_ON_DISCONNECT}, {@link #ECHO} and {@link #TAKE_OVER}
+     */
+    public static void login(Writer batch, int account, long token, int keySerial, long gateway, int options) {
+        begin(batch, Kind.LOGIN)
+                .varint(account)
+                .varint(token)
+                .varint(keySerial)
+                .varint(gateway)
+                .u8(options);
+        batch.endMessage();
+    }
+
+    /** Ends the session that this token started, if it is still live. It may be sent before the login is answered. */
+    public static void disconnect(Writer batch, int account, long token) {
+        begin(batch, Kind.DISCONNECT).varint(account).varint(token);
+        batch.endMessage();
+    }
+
+    /** Says that the gateway lives. */
+    public static void lease(Writer batch, long gateway) {
+        begin(batch, Kind.LEASE).varint(gateway);
+        batch.endMessage();
+    }
+
+    /** Says that the rest of the batch may have been applied already, so {@link Outcome#TOO_OLD} is not reported. */
+    public static void replay(Writer batch) {
+        begin(batch, Kind.REPLAY).endMessage();
+    }
+
+    /** Requests are nearly all of the traffic, so the other kinds share the session number that is never given. */
+    private static Writer begin(Writer batch, Kind kind) {
+        return batch.beginMessage().varint(0).u8(kind.ordinal());
+    }
+
+    /** Reads one item, without its length byte. Only the fields of its kind are set. */
+    public Submission read(Reader in) {
+        session = in.varint();
+        kind = session != 0 ? Kind.REQUEST : in.choice(KINDS);
+        switch (kind) {
+            case REQUEST -> account = request.read(in).account;
+            case LOGIN -> {
+                account = in.count();
+                token = in.varint();
+                keySerial = in.count();
+                gateway = in.varint();
+                options = in.u8();
+            }
+            case DISCONNECT -> {
+                account = in.count();
+                token = in.varint();
+            }
+            case LEASE -> gateway = in.varint();
+            case REPLAY -> {}
+        }
+        return this;
+    }
+}

@@ -1,0 +1,10 @@
+package io.kestrel.protocol;
+
+/** What an instrument, the venue or an account may do. The strictest of the three applies to a request. */
+public enum TradingState {
+    OPEN,
+    /** Only cancel, reduce and cancel_all are taken. */
+    CANCEL_ONLY,
+    /** Every request is refused. Open orders stay. */
+    HALTED
+}
