@@ -1,0 +1,81 @@
+package io.kestrel.simulator.world;
+
+import io.kestrel.platform.Address;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What lies between the hosts. As with TCP, a cut delays a link's frames; only a link's end loses any. */
+public final class SimNetwork {
+    private static final long SHORTEST_DELAY_NS = 20 * World.MICROS;
+
+    private record Route(Host from, Host to) {}
+
+    private final World world;
+    private final Set<Route> cuts = new HashSet<>();
+    private long longestDelayNs = 300 * World.MICROS;
+    private double hiccupChance;
+    private int socketBufferBytes = 64 << 10;
+
+    SimNetwork(World world) {
+        this.world = world;
+    }
+
+    /** Sets the usual delay's bound, and the share of sends that take up to 50 ms, as after a lost packet. */
+    public void setDelays(long longestNs, double hiccupChance) {
+        this.longestDelayNs = longestNs;
+        this.hiccupChance = hiccupChance;
+    }
+
+    /** Sets how much a link takes before {@link Link#queuedBytes} rises. */
+    public void setSocketBufferBytes(int bytes) {
+        socketBufferBytes = bytes;
+    }
+
+    /** Holds everything that one host sends to another. The other direction still works. */
+    public void cut(Host from, Host to) {
+        if (!from.equals(to) && cuts.add(new Route(from, to))) {
+            from.note("cannot reach " + to);
+        }
+    }
+
+    public void mend(Host from, Host to) {
+        if (cuts.remove(new Route(from, to))) {
+            from.note("can reach " + to + " again");
+        }
+    }
+
+    public void mendAll() {
+        world.trace().event("network", "* is whole again");
+        cuts.clear();
+    }
+
+    public boolean isCut(Host from, Host to) {
+        return !cuts.isEmpty() && cuts.contains(new Route(from, to));
+    }
+
+    /** The host's ends of its connections, oldest first. */
+    public List<SimLink> linksOf(Host host) {
+        SimProcess process = host.process();
+        return process == null ? List.of() : List.copyOf(process.links());
+    }
+
+    Host hostAt(Address address) {
+        for (Host host : world.hosts()) {
+            if (host.name().equals(address.host())) {
+                return host;
+            }
+        }
+        throw new IllegalArgumentException("no host has the address " + address);
+    }
+
+    int socketBufferBytes() {
+        return socketBufferBytes;
+    }
+
+    long drawDelayNs() {
+        return hiccupChance > 0 && world.chance(hiccupChance)
+                ? world.spread(World.MILLIS, 50 * World.MILLIS)
+                : world.random().nextLong(SHORTEST_DELAY_NS, longestDelayNs);
+    }
+}

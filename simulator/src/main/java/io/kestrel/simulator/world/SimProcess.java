@@ -1,0 +1,206 @@
+package io.kestrel.simulator.world;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.DutyCycle;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Network;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a host's program. A turn of its loop takes the waiting callbacks, runs the duty cycles, then sends. */
+final class SimProcess implements Platform, Network {
+    private static final long LONGEST_WAKE_UP_NS = 100 * World.MICROS;
+
+    /** Where the process accepts connections. */
+    record Port(int maxFrameBytes, Link.Listener listener) {}
+
+    private final World world;
+    private final Host host;
+    private final RandomGenerator random;
+    private final List<DutyCycle> cycles = new ArrayList<>();
+    private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+    private final Set<SimLink> links = new LinkedHashSet<>();
+    private final List<SimLink> unflushed = new ArrayList<>();
+    private final Map<Address, Port> ports = new HashMap<>();
+    private final Runnable turn = this::turn;
+    private final Runnable tick = this::tick;
+    private boolean alive = true;
+    private boolean halting;
+    private boolean paused;
+    private boolean turnScheduled;
+    private long lastTurnNs;
+
+    SimProcess(World world, Host host) {
+        this.world = world;
+        this.host = host;
+        this.random = world.random().split();
+    }
+
+    @Override
+    public long nanoTime() {
+        return host.nanoTime();
+    }
+
+    @Override
+    public long epochMillis() {
+        return host.epochMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Network network() {
+        return this;
+    }
+
+    @Override
+    public Worker worker(String name) {
+        return new SimWorker(world, this);
+    }
+
+    @Override
+    public void add(DutyCycle cycle) {
+        cycles.add(cycle);
+    }
+
+    @Override
+    public void log(String event) {
+        world.trace().event(host.name(), event);
+    }
+
+    @Override
+    public void listen(Address address, int maxFrameBytes, Link.Listener listener) {
+        ports.put(address, new Port(maxFrameBytes, listener));
+    }
+
+    @Override
+    public Link connect(Address address, Key key, Link.Listener listener) {
+        return SimLink.dial(world, this, address, key.identity(), listener);
+    }
+
+    Host host() {
+        return host;
+    }
+
+    @Nullable
+    Port port(Address address) {
+        return ports.get(address);
+    }
+
+    Set<SimLink> links() {
+        return links;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isHalting() {
+        return halting;
+    }
+
+    void setHalting() {
+        halting = true;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void setPaused(boolean paused) {
+        this.paused = paused;
+        wake();
+    }
+
+    void boot(Worker.Job program) {
+        guard(program);
+        wake();
+        world.after(DutyCycle.TICK_NS, tick);
+    }
+
+    /** Queues a callback for the next turn of the loop. */
+    void post(Runnable callback) {
+        callbacks.add(callback);
+        wake();
+    }
+
+    void flushAfterTurn(SimLink link) {
+        unflushed.add(link);
+        wake();
+    }
+
+    /** Runs the process's own code, and stops the process if anything escapes. */
+    void guard(Worker.Job code) {
+        try {
+            code.run();
+        } catch (IOException | RuntimeException | Host.Halt failure) {
+            host.onEscape(failure, halting);
+        }
+    }
+
+    void die() {
+        alive = false;
+        List.copyOf(links).forEach(SimLink::orphan);
+        callbacks.clear();
+    }
+
+    private void wake() {
+        if (!turnScheduled) {
+            turnScheduled = true;
+            world.after(world.random().nextLong(World.MICROS, LONGEST_WAKE_UP_NS), turn);
+        }
+    }
+
+    private void tick() {
+        if (alive) {
+            if (world.nowNs() - lastTurnNs >= DutyCycle.TICK_NS) {
+                runLoop();
+            }
+            world.after(lastTurnNs + DutyCycle.TICK_NS - world.nowNs(), tick);
+        }
+    }
+
+    private void turn() {
+        turnScheduled = false;
+        runLoop();
+    }
+
+    private void runLoop() {
+        lastTurnNs = world.nowNs();
+        if (alive && !paused) {
+            guard(this::runCallbacksAndCycles);
+        }
+    }
+
+    private void runCallbacksAndCycles() {
+        boolean wasScheduled = turnScheduled;
+        turnScheduled = true; // What this turn sends needs no further one.
+        for (int waiting = callbacks.size(); waiting > 0; waiting--) {
+            callbacks.remove().run();
+        }
+        boolean busy = false;
+        for (int i = 0; i < cycles.size(); i++) {
+            busy |= cycles.get(i).run(nanoTime());
+        }
+        unflushed.forEach(SimLink::flush);
+        unflushed.clear();
+        turnScheduled = wasScheduled;
+        if (busy || !callbacks.isEmpty()) {
+            wake();
+        }
+    }
+}

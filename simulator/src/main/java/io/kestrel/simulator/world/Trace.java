@@ -1,0 +1,66 @@
+package io.kestrel.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What has happened in a world: a hash of all of it, and events and frames for whoever listens. */
+public final class Trace {
+    /** Hears what processes log and what is done to them. */
+    @FunctionalInterface
+    public interface EventListener {
+        void onEvent(String host, String event);
+    }
+
+    /** Sees a frame, which is valid only during the call. */
+    @FunctionalInterface
+    public interface FrameListener {
+        void onFrame(Host from, Host to, DirectBuffer frame);
+    }
+
+    private final World world;
+    private final List<EventListener> eventListeners = new ArrayList<>();
+    private final List<FrameListener> sendListeners = new ArrayList<>();
+    private final CRC32C crc = new CRC32C();
+    private long hash;
+
+    Trace(World world) {
+        this.world = world;
+    }
+
+    /** Covers the time and content of every event and frame so far. */
+    public long hash() {
+        return hash;
+    }
+
+    public void onEvent(EventListener listener) {
+        eventListeners.add(listener);
+    }
+
+    /** Shows each frame as its sender hands it over, whether or not it will arrive. */
+    public void onSend(FrameListener listener) {
+        sendListeners.add(listener);
+    }
+
+    public void event(String host, String event) {
+        mix(31L * host.hashCode() + event.hashCode());
+        for (EventListener listener : eventListeners) {
+            listener.onEvent(host, event);
+        }
+    }
+
+    void sent(Host from, Host to, byte[] frame) {
+        crc.reset();
+        crc.update(frame);
+        mix(crc.getValue() << 16 | (long) from.index() << 8 | to.index());
+        for (FrameListener listener : sendListeners) {
+            listener.onFrame(from, to, new UnsafeBuffer(frame));
+        }
+    }
+
+    private void mix(long value) {
+        hash = Long.rotateLeft(hash ^ value, 23) * 0x9E3779B97F4A7C15L + world.nowNs();
+    }
+}
