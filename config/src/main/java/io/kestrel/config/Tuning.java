@@ -23,4 +23,16 @@ public record Tuning(
         long reportRetentionBytes) {
     public static final Tuning DEFAULT =
             new Tuning(100, 16 << 20, 128L << 20, 1 << 20, 16L << 20, 5_000, 10L << 30, 1L << 30);
+
+    public Tuning withElectionTimeoutMs(long timeoutMs) {
+        return new Tuning(
+                timeoutMs,
+                logSegmentBytes,
+                snapshotEveryBytes,
+                streamSegmentBytes,
+                ringBytes,
+                trimMarginMs,
+                streamBudgetBytes,
+                reportRetentionBytes);
+    }
 }

@@ -1,0 +1,74 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.RangeUnavailableException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code kestrel} command. Its subcommands fail by throwing; the exception's type picks the exit code. */
+@Command(
+        name = "kestrel",
+        description = "A replicated order-matching cluster.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Kestrel.Version.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        usageHelpAutoWidth = true)
+public final class Kestrel {
+    private static final int RANGE_UNAVAILABLE = 3;
+
+    private static final List<Class<?>> COMMANDS = List.of(
+            // Running a cluster
+            CommandLine.HelpCommand.class);
+
+    private Kestrel() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine(args).execute(args));
+    }
+
+    /** Builds only the subcommand that was asked for, if there is one: building them all slows every start. */
+    static CommandLine commandLine(String... args) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        CommandLine line = new CommandLine(new Kestrel());
+        (named.isEmpty() || args[0].equals("help") ? COMMANDS : named).forEach(line::addSubcommand);
+        return line.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(Kestrel::report);
+    }
+
+    private static int report(Exception failure, CommandLine line, ParseResult parsed) {
+        PrintWriter err = line.getErr();
+        if (failure instanceof IllegalArgumentException) {
+            err.println("kestrel: " + failure.getMessage());
+            return ExitCode.USAGE;
+        }
+        if (failure instanceof KestrelException) {
+            err.println("kestrel: " + failure.getMessage());
+            return failure instanceof RangeUnavailableException ? RANGE_UNAVAILABLE : ExitCode.SOFTWARE;
+        }
+        if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+            err.println("kestrel: " + (failure instanceof IOException ? failure : failure.getCause()));
+        } else {
+            failure.printStackTrace(err);
+        }
+        return ExitCode.SOFTWARE;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"kestrel " + Kestrel.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

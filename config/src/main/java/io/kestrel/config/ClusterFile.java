@@ -1,0 +1,130 @@
+package io.kestrel.config;
+
+import io.kestrel.platform.Address;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Reads and writes the TOML file that describes a cluster. */
+public final class ClusterFile {
+    public static final int MAX_INSTRUMENTS = 100_000;
+    public static final int MAX_ACCOUNTS = 10_000_000;
+    private static final int MAX_BYTES = 1 << 20;
+    private static final int MAX_MEMBERS = 7;
+
+    private ClusterFile() {}
+
+    public static ClusterConfig read(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new ConfigException("there is no cluster file at " + file);
+        }
+        if (Files.size(file) > MAX_BYTES) {
+            throw new ConfigException(file + ": a cluster file has at most " + MAX_BYTES + " bytes");
+        }
+        try {
+            return parse(Files.readString(file), file);
+        } catch (CharacterCodingException e) {
+            throw new ConfigException(file + ": not UTF-8 text");
+        }
+    }
+
+    /** Parses the text of {@code file}, whose folder is the base of relative paths. */
+    public static ClusterConfig parse(String text, Path file) {
+        Path path = file.toAbsolutePath().normalize();
+        TomlParseResult toml = Toml.parse(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        if (toml.hasErrors()) {
+            TomlParseError first = toml.errors().get(0);
+            throw new ConfigException(path + ":" + first.position().line() + ": " + first.getMessage());
+        }
+        Section top = new Section(path, toml, 1)
+                .allowing("id", "generation", "instruments", "accounts", "kafka", "tuning", "node");
+        String id = top.text("id");
+        if (!Streams.isValidName(id)) {
+            throw top.error("id", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
+        }
+        ClusterConfig config = new ClusterConfig(
+                id,
+                top.number("generation", 1, Long.MAX_VALUE, 1),
+                (int) top.number("instruments", 0, MAX_INSTRUMENTS, 0),
+                (int) top.number("accounts", 0, MAX_ACCOUNTS, 0),
+                top.text("kafka", ""),
+                top.section("tuning").map(TuningTable::read).orElse(Tuning.DEFAULT),
+                readNodes(top.sections("node"), path));
+        checkGroups(config, top);
+        return config;
+    }
+
+    /** The text of a file in the folder {@code home}. */
+    public static String write(ClusterConfig config, Path home) {
+        return "# A Kestrel cluster. Relative paths start at this file's folder.\n"
+                + line("id", config.id())
+                + "generation = " + config.generation() + "\n"
+                + "instruments = " + config.instruments() + "\n"
+                + "accounts = " + config.accounts() + "\n"
+                + (config.kafka().isEmpty() ? "" : line("kafka", config.kafka()))
+                + "\n" + TuningTable.write(config.tuning())
+                + config.nodes().stream()
+                        .map(node -> "\n" + NodeTable.write(node, home))
+                        .collect(Collectors.joining());
+    }
+
+    /** Parses {@code HOST:PORT} as the file does. */
+    public static Address address(String text) {
+        return NodeTable.parseAddress(text)
+                .orElseThrow(() -> new ConfigException(text + " is not HOST:PORT, with a port from 1 to 65535"));
+    }
+
+    static String line(String key, String value) {
+        return key + " = \"" + Toml.tomlEscape(value) + "\"\n";
+    }
+
+    private static List<NodeConfig> readNodes(List<Section> sections, Path file) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (Section section : sections) {
+            NodeConfig node = NodeTable.read(section);
+            if (file.startsWith(node.dataDir()) || node.dataDir().startsWith(file.resolveSibling("secrets"))) {
+                throw section.error("data_dir", "must be apart from this file and the secrets beside it");
+            }
+            nodes.forEach(earlier -> checkApart(node, earlier, section));
+            nodes.add(node);
+        }
+        return List.copyOf(nodes);
+    }
+
+    private static void checkApart(NodeConfig node, NodeConfig earlier, Section section) {
+        if (node.name().equals(earlier.name())) {
+            throw section.error("name", "there is already a node named " + node.name());
+        }
+        if (node.address().equals(earlier.address())) {
+            throw section.error("address", earlier.name() + " already listens on " + node.address());
+        }
+        if (node.address().host().equals(earlier.address().host())
+                && (node.dataDir().startsWith(earlier.dataDir())
+                        || earlier.dataDir().startsWith(node.dataDir()))) {
+            throw section.error("data_dir", "overlaps that of " + earlier.name() + ", on the same host");
+        }
+    }
+
+    private static void checkGroups(ClusterConfig config, Section top) {
+        for (String kind : config.kafka().isEmpty() ? List.of("oms", "matching", "bus") : List.of("oms", "matching")) {
+            for (int number = 1; number <= Math.max(1, config.groups(kind)); number++) {
+                String group = kind + "-" + number;
+                int members = config.members(group).size();
+                if (members == 0) {
+                    throw top.error("node", "group " + group + " has no nodes; groups count from 1 without gaps");
+                }
+                if (members > MAX_MEMBERS) {
+                    throw top.error("node", "group " + group + " has " + members + " nodes, of at most " + MAX_MEMBERS);
+                }
+            }
+        }
+    }
+}

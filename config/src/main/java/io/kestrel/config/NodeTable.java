@@ -1,0 +1,64 @@
+package io.kestrel.config;
+
+import io.kestrel.platform.Address;
+import io.kestrel.protocol.Streams;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One {@code [[node]]} table. */
+final class NodeTable {
+    private static final Pattern GROUP = Pattern.compile("(oms|matching|bus)-[1-9][0-9]{0,2}|gateway|ledger");
+    private static final Pattern ADDRESS = Pattern.compile("(?:([\\w.-]+)|\\[([0-9a-fA-F:.]+)]):([0-9]{1,5})");
+
+    private NodeTable() {}
+
+    static NodeConfig read(Section section) {
+        section.allowing("name", "group", "address", "data_dir", "heap_mib", "jdbc_url");
+        String name = section.text("name");
+        if (!Streams.isValidName(name)) {
+            throw section.error("name", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
+        }
+        String group = section.text("group");
+        if (!GROUP.matcher(group).matches()) {
+            throw section.error("group", "must be oms-N, matching-N, bus-N, gateway or ledger");
+        }
+        if (section.has("jdbc_url") && !group.equals(NodeConfig.LEDGER)) {
+            throw section.error("jdbc_url", "only a ledger has a database");
+        }
+        Address address = parseAddress(section.text("address"))
+                .orElseThrow(() -> section.error("address", "must be HOST:PORT, with a port from 1 to 65535"));
+        return new NodeConfig(
+                name,
+                group,
+                address,
+                section.path("data_dir", "data/" + name),
+                (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
+                section.text("jdbc_url", ""));
+    }
+
+    static Optional<Address> parseAddress(String text) {
+        Matcher parts = ADDRESS.matcher(text);
+        int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
+        return port < 1 || port > 65_535
+                ? Optional.empty()
+                : Optional.of(new Address(parts.group(parts.group(1) == null ? 2 : 1), port));
+    }
+
+    /** A data folder under {@code home} is written relative to it, so that a local cluster can be moved whole. */
+    static String write(NodeConfig node, Path home) {
+        Path dataDir = node.dataDir().startsWith(home) ? home.relativize(node.dataDir()) : node.dataDir();
+        String host = node.address().host();
+        return "[[node]]\n"
+                + ClusterFile.line("name", node.name())
+                + ClusterFile.line("group", node.group())
+                + ClusterFile.line(
+                        "address",
+                        (host.contains(":") ? "[" + host + "]" : host) + ":"
+                                + node.address().port())
+                + ClusterFile.line("data_dir", dataDir.toString())
+                + "heap_mib = " + node.heapMib() + "\n"
+                + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()));
+    }
+}

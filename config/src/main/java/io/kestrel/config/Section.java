@@ -1,0 +1,99 @@
+package io.kestrel.config;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tomlj.TomlArray;
+import org.tomlj.TomlPosition;
+import org.tomlj.TomlTable;
+
+/** One table of a TOML file, read with errors that point at the line. */
+final class Section {
+    private final Path file;
+    private final TomlTable table;
+    private final int line;
+
+    Section(Path file, TomlTable table, int line) {
+        this.file = file;
+        this.table = table;
+        this.line = line;
+    }
+
+    /** Refuses any other key. Call it first, so that a misspelt key is reported as such and not as a missing one. */
+    Section allowing(String... keys) {
+        for (String key : table.keySet()) {
+            if (!List.of(keys).contains(key)) {
+                throw error(key, "unknown key; the keys here are " + String.join(", ", keys));
+            }
+        }
+        return this;
+    }
+
+    boolean has(String key) {
+        return table.contains(List.of(key));
+    }
+
+    String text(String key) {
+        return value(key, String.class, "a quoted string");
+    }
+
+    String text(String key, String fallback) {
+        return has(key) ? text(key) : fallback;
+    }
+
+    long number(String key, long least, long most, long fallback) {
+        long number = has(key) ? value(key, Long.class, "a whole number") : fallback;
+        if (number < least || number > most) {
+            throw error(key, number + " is not between " + least + " and " + most);
+        }
+        return number;
+    }
+
+    /** A path, relative to the file's folder unless it is absolute. */
+    Path path(String key, String fallback) {
+        String text = text(key, fallback);
+        if (text.isEmpty() || text.indexOf(0) >= 0) {
+            throw error(key, "must be a path");
+        }
+        return file.resolveSibling(text).normalize();
+    }
+
+    Optional<Section> section(String key) {
+        return has(key)
+                ? Optional.of(new Section(file, value(key, TomlTable.class, "a table: [" + key + "]"), lineOf(key)))
+                : Optional.empty();
+    }
+
+    List<Section> sections(String key) {
+        String expected = "a list of tables: [[" + key + "]]";
+        TomlArray array = value(key, TomlArray.class, expected);
+        List<Section> sections = new ArrayList<>();
+        for (int i = 0; i < array.size(); i++) {
+            if (!(array.get(i) instanceof TomlTable element)) {
+                throw error(key, "must be " + expected);
+            }
+            sections.add(new Section(file, element, array.inputPositionOf(i).line()));
+        }
+        return sections;
+    }
+
+    ConfigException error(String key, String cause) {
+        return new ConfigException(file + ":" + lineOf(key) + ": " + key + ": " + cause);
+    }
+
+    private <T> T value(String key, Class<T> type, String expected) {
+        Object value = table.get(List.of(key));
+        if (!type.isInstance(value)) {
+            throw error(key, value == null ? "is missing" : "must be " + expected);
+        }
+        return type.cast(requireNonNull(value));
+    }
+
+    private int lineOf(String key) {
+        TomlPosition position = table.inputPositionOf(List.of(key));
+        return position == null ? line : position.line();
+    }
+}

@@ -1,0 +1,94 @@
+package io.kestrel.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.platform.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+    private static final Path FILE = Path.of("/etc/kestrel/cluster.toml");
+    private static final String TEXT = """
+            id = "test"
+            instruments = 5
+            [tuning]
+            trim_margin_ms = 250
+            [[node]]
+            name = "oms-1-a"
+            group = "oms-1"
+            address = "127.0.0.1:7000"
+            [[node]]
+            name = "matching-1-a"
+            group = "matching-1"
+            address = "[::1]:7001"
+            data_dir = "/srv/my \\"data\\""
+            [[node]]
+            name = "bus-1-a"
+            group = "bus-1"
+            address = "127.0.0.1:7002"
+            """;
+
+    @Test
+    void readsValuesAndFillsInDefaults() {
+        ClusterConfig config = ClusterFile.parse(TEXT, FILE);
+
+        assertThat(config.instruments()).isEqualTo(5);
+        assertThat(config.tuning().trimMarginMs()).isEqualTo(250);
+        assertThat(config.tuning().ringBytes()).isEqualTo(Tuning.DEFAULT.ringBytes());
+        assertThat(config.node("oms-1-a").dataDir()).isEqualTo(Path.of("/etc/kestrel/data/oms-1-a"));
+        assertThat(config.node("matching-1-a").address()).isEqualTo(new Address("::1", 7001));
+    }
+
+    @Test
+    void readsWhatItWrites() {
+        ClusterConfig config = ClusterFile.parse(TEXT, FILE);
+
+        assertThat(ClusterFile.parse(ClusterFile.write(config, Path.of("/etc/kestrel")), FILE))
+                .isEqualTo(config);
+    }
+
+    @Test
+    void readsAWindowsFileTheSame() {
+        assertThat(ClusterFile.parse("\uFEFF" + TEXT.replace("\n", "\r\n"), FILE))
+                .isEqualTo(ClusterFile.parse(TEXT, FILE));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            instruments = 5      | instrument = 5        | :2: instrument: unknown key
+            instruments = 5      | instruments = "5"     | :2: instruments: must be a whole number
+            instruments = 5      | instruments = -1      | :2: instruments: -1 is not between 0 and
+            instruments = 5      | instruments = = 5     | :2: Unexpected
+            trim_margin_ms       | trim_margin           | :4: trim_margin: unknown key
+            group = "oms-1"      | # none                | :5: group: is missing
+            group = "oms-1"      | group = "omx-1"       | :7: group: must be oms-N
+            group = "oms-1"      | group = "oms-2"       | node: group oms-1 has no nodes
+            name = "oms-1-a"     | name = "../a"         | :6: name: must be
+            name = "bus-1-a"     | name = "oms-1-a"      | :15: name: there is already a node named oms-1-a
+            :7002                | :7000                 | :17: address: oms-1-a already listens
+            :7002                | :70000                | :17: address: must be HOST:PORT
+            :7002"               | :7002" ~data_dir="."    | :18: data_dir: must be apart from this file
+            :7002"               | :7002" ~data_dir="data" | :18: data_dir: overlaps that of oms-1-a
+            """)
+    void namesTheLineKeyAndCause(String right, String wrong, String error) {
+        assertThatThrownBy(() -> ClusterFile.parse(TEXT.replace(right, wrong.replace('~', '\n')), FILE))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageStartingWith(FILE.toString())
+                .hasMessageContaining(error);
+    }
+
+    @Test
+    void refusesAFileThatIsMissingOrNotText(@TempDir Path dir) throws IOException {
+        Path file = dir.resolve("cluster.toml");
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining("there is no cluster file");
+
+        Files.write(file, new byte[] {-1, -2, 0});
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining("not UTF-8");
+    }
+}

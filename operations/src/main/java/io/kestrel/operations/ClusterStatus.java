@@ -1,0 +1,91 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes said about themselves at one moment. A stream is listed if any node that produces it answered. */
+public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams) {
+    /**
+     * One node.
+     *
+     * @param role leader, follower, candidate, recovering, serving, unreachable or down
+     * @param pid 0 unless the node runs on this machine
+     * @param note what the node is waiting for, or why it did not answer
+     * @param replica all that a replica said, or null for any other node
+     */
+    public record NodeState(
+            NodeConfig config,
+            String role,
+            long term,
+            long pid,
+            String note,
+            @Nullable NodeStatus replica) {
+        public String name() {
+            return config.name();
+        }
+
+        public String group() {
+            return config.group();
+        }
+
+        public boolean leads() {
+            return role.equals("leader");
+        }
+
+        /** Whether the node is doing its job: leading, following or serving. */
+        public boolean isHealthy() {
+            return leads() || role.equals("follower") || role.equals("serving");
+        }
+    }
+
+    /**
+     * One stream, as its producing group's leader sees it, or failing that the member that is furthest ahead.
+     *
+     * @param stuck why output is not being published; empty if it is
+     * @param consumers the registered consumers, where the bus could be asked
+     */
+    public record StreamState(
+            String name,
+            String group,
+            long lastId,
+            long publishedId,
+            long consumedId,
+            long trimmedId,
+            long heldBytes,
+            String stuck,
+            List<BusCall.Cursor> consumers) {
+        /** The consumers that are furthest behind the bus, and so hold back the trim. */
+        public List<BusCall.Cursor> holdingTrim() {
+            long slowestId =
+                    consumers.stream().mapToLong(BusCall.Cursor::id).min().orElse(0);
+            return consumers.stream()
+                    .filter(cursor -> cursor.id() == slowestId && slowestId < publishedId)
+                    .toList();
+        }
+    }
+
+    public NodeState node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node named " + name));
+    }
+
+    public List<NodeState> group(String group) {
+        return nodes.stream().filter(node -> node.group().equals(group)).toList();
+    }
+
+    /** Of two nodes that claim to lead, the one in the later term. */
+    public Optional<NodeState> leader(String group) {
+        return group(group).stream().filter(NodeState::leads).max(Comparator.comparingLong(NodeState::term));
+    }
+
+    public Optional<StreamState> stream(String name) {
+        return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+    }
+}

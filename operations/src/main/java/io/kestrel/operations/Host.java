@@ -1,0 +1,13 @@
+package io.kestrel.operations;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** What a machine, or the container that limits it, has to offer. */
+public record Host(int cores, long memoryBytes) {
+    public static Host local() {
+        return new Host(
+                Runtime.getRuntime().availableProcessors(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+}

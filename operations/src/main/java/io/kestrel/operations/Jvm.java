@@ -1,0 +1,47 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** How Kestrel starts Java processes. Every flag that a node runs with is here. */
+public final class Jvm {
+    private static final String MAIN_CLASS = "io.kestrel.cli.Kestrel";
+
+    private static final List<String> COMMON_FLAGS = List.of(
+            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dsun.misc.unsafe.memory.access=allow",
+            // The counters are a mapped file, and writing to one stalls a collection while the disk is busy.
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError");
+
+    private Jvm() {}
+
+    public static List<String> nodeFlags(NodeConfig node) {
+        Host host = Host.local();
+        List<String> flags = new ArrayList<>(COMMON_FLAGS);
+        flags.addAll(List.of(
+                "-Xms" + node.heapMib() + "m",
+                "-Xmx" + node.heapMib() + "m",
+                "-Xmn" + Math.min(node.heapMib() / 4, 128) + "m",
+                "-XX:+UseG1GC",
+                "-XX:ParallelGCThreads=" + Math.min(host.cores(), 4),
+                // A killed process closes its sockets only once its pages are freed, so fewer pages fail over sooner.
+                "-XX:+UseTransparentHugePages",
+                "-XX:MaxDirectMemorySize=" + host.memoryBytes()));
+        return flags;
+    }
+
+    /** The command line that runs {@code kestrel} with these arguments, on the Java and the jar of this process. */
+    public static List<String> kestrel(List<String> flags, List<String> arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        Stream.concat(COMMON_FLAGS.stream(), flags.stream()).distinct().forEach(command::add);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+        command.addAll(arguments);
+        return command;
+    }
+}

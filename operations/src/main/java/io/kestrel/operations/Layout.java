@@ -1,0 +1,183 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterFile;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Tuning;
+import io.kestrel.platform.Address;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The shape of a new cluster. What is not set is chosen to suit the machine. */
+public final class Layout {
+    public static final int DEFAULT_PORT = 7400;
+    private static final int MAX_GROUPS = 64;
+    private static final int MAX_GATEWAYS = 256;
+    /** Leaves room under a limit of 20,000 sockets for the traders of a gateway that has died. */
+    private static final int ACCOUNTS_PER_GATEWAY = 14_000;
+
+    private final Host host;
+    private List<String> hosts = List.of("127.0.0.1");
+    private int port = DEFAULT_PORT;
+    private int instruments = 600;
+    private int accounts = 40_000;
+    private int gatewaysForAccounts;
+    private int replicas = 3;
+    private int gateways;
+    private int omsGroups = 1;
+    private int matchingGroups = 1;
+    private int busGroups = 1;
+    private String kafka = "";
+    private @Nullable Tuning tuning;
+
+    public Layout() {
+        this(Host.local());
+    }
+
+    public Layout(Host host) {
+        this.host = host;
+    }
+
+    /** Nodes are dealt to these hosts in turn. */
+    public Layout hosts(List<String> names) {
+        names.forEach(name -> ClusterFile.address((name.contains(":") ? "[" + name + "]" : name) + ":1"));
+        hosts = List.copyOf(names);
+        return this;
+    }
+
+    /** The first node's port. The others count up from it. */
+    public Layout port(int first) {
+        port = within("--port", first, 1, 65_535);
+        return this;
+    }
+
+    public Layout instruments(int count) {
+        instruments = within("--instruments", count, 1, ClusterFile.MAX_INSTRUMENTS);
+        return this;
+    }
+
+    /** Unless gateways are set too, there will be enough for all of these accounts to connect. */
+    public Layout accounts(int count) {
+        accounts = within("--accounts", count, 1, ClusterFile.MAX_ACCOUNTS);
+        gatewaysForAccounts = Math.min((count - 1) / ACCOUNTS_PER_GATEWAY + 1, Math.max(3, host.cores()));
+        return this;
+    }
+
+    public Layout replicas(int count) {
+        if (count != 1 && count != 3 && count != 5) {
+            throw new IllegalArgumentException(
+                    "--replicas must be 3 or 5 (or 1, which survives no failure), not " + count);
+        }
+        replicas = count;
+        return this;
+    }
+
+    public Layout gateways(int count) {
+        gateways = within("--gateways", count, 1, MAX_GATEWAYS);
+        return this;
+    }
+
+    public Layout omsGroups(int count) {
+        omsGroups = within("--oms-groups", count, 1, MAX_GROUPS);
+        return this;
+    }
+
+    public Layout matchingGroups(int count) {
+        matchingGroups = within("--matching-groups", count, 1, MAX_GROUPS);
+        return this;
+    }
+
+    public Layout busGroups(int count) {
+        busGroups = within("--bus-groups", count, 1, MAX_GROUPS);
+        return this;
+    }
+
+    /** Publishes to these Kafka bootstrap servers, and makes no bus group. */
+    public Layout kafka(String servers) {
+        Arrays.stream(servers.split(",", -1)).forEach(ClusterFile::address);
+        kafka = servers;
+        return this;
+    }
+
+    public Layout tuning(Tuning chosen) {
+        tuning = chosen;
+        return this;
+    }
+
+    /** The tuning that was set, or else the default with an election timeout that suits the cores a node gets. */
+    public Tuning tuning() {
+        if (tuning != null) {
+            return tuning;
+        }
+        // A runnable leader may wait this long for a core, and must not be deposed for it.
+        double coresPerReplica =
+                (double) host.cores() * hosts.size() / (replicaGroups().size() * replicas);
+        long slack = hosts.size() > 1 || coresPerReplica >= 1.5 ? 1 : coresPerReplica >= 0.75 ? 4 : 10;
+        return Tuning.DEFAULT.withElectionTimeoutMs(slack * Tuning.DEFAULT.electionTimeoutMs());
+    }
+
+    /** A cluster with a new ID whose data folders are under {@code home}. */
+    ClusterConfig toConfig(Path home) {
+        Map<String, String> groupByName = new LinkedHashMap<>();
+        for (String group : replicaGroups()) {
+            for (int i = 0; i < replicas; i++) {
+                groupByName.put(group + "-" + (char) ('a' + i), group);
+            }
+        }
+        for (int i = 1; i <= gatewayCount(); i++) {
+            groupByName.put("gateway-" + i, NodeConfig.GATEWAY);
+        }
+        groupByName.put("ledger-1", NodeConfig.LEDGER);
+        within("--port", port, 1, 65_536 - groupByName.size());
+
+        List<NodeConfig> nodes = new ArrayList<>();
+        int heapMib = heapMib(groupByName.size());
+        groupByName.forEach((name, group) -> nodes.add(new NodeConfig(
+                name,
+                group,
+                new Address(hosts.get(nodes.size() % hosts.size()), port + nodes.size()),
+                home.resolve("data").resolve(name),
+                heapMib,
+                "")));
+        return new ClusterConfig(UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes);
+    }
+
+    private List<String> replicaGroups() {
+        return Stream.of(
+                        numbered("oms", omsGroups),
+                        numbered("matching", matchingGroups),
+                        numbered("bus", kafka.isEmpty() ? busGroups : 0))
+                .flatMap(groups -> groups)
+                .toList();
+    }
+
+    private int gatewayCount() {
+        return gateways > 0 ? gateways : Math.max(host.cores() >= 16 ? 4 : 2, gatewaysForAccounts);
+    }
+
+    /** Heaps get at most a quarter of the memory: books, logs and buffers live outside them. */
+    private int heapMib(int nodes) {
+        long shareMib = (host.memoryBytes() >> 20) * hosts.size() / 4 / nodes;
+        return (int) Math.max(128, Math.min(NodeConfig.DEFAULT_HEAP_MIB, shareMib / 64 * 64));
+    }
+
+    private static Stream<String> numbered(String kind, int count) {
+        return IntStream.rangeClosed(1, count).mapToObj(number -> kind + "-" + number);
+    }
+
+    private static int within(String option, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw new IllegalArgumentException(
+                    option + " must be between " + least + " and " + most + ", not " + value);
+        }
+        return value;
+    }
+}

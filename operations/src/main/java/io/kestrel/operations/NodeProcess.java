@@ -1,0 +1,166 @@
+package io.kestrel.operations;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** One node's process on this machine. Any process may start or stop it: all that they share is files. */
+public final class NodeProcess {
+    private static final Duration GRACE = Duration.ofSeconds(5);
+    private static final Duration EXIT = Duration.ofSeconds(60);
+    private static final int LOG_TAIL_BYTES = 2000;
+    /** File locks belong to the whole process, so its threads must take turns too. */
+    private static final Object STARTING = new Object();
+
+    private final Path clusterFile;
+    private final NodeConfig node;
+    private final Path runDir;
+    private final PidFile pidFile;
+
+    NodeProcess(Path clusterFile, NodeConfig node) {
+        this.clusterFile = clusterFile;
+        this.node = node;
+        this.runDir = clusterFile.resolveSibling("run");
+        this.pidFile = new PidFile(runDir.resolve(node.name() + ".pid"));
+    }
+
+    public NodeConfig node() {
+        return node;
+    }
+
+    public Path log() {
+        return clusterFile.resolveSibling("logs").resolve(node.name() + ".log");
+    }
+
+    public OptionalLong pid() throws IOException {
+        return pidFile.livePid();
+    }
+
+    public boolean isRunning() throws IOException {
+        return pid().isPresent();
+    }
+
+    /** Starts the node in the background unless it is running, and returns its pid without waiting for it. */
+    public long start() throws IOException {
+        return start(List.of(), Map.of());
+    }
+
+    /** The same, with more JVM flags and environment variables. */
+    public long start(List<String> jvmFlags, Map<String, String> environment) throws IOException {
+        synchronized (STARTING) {
+            try (FileChannel turn = lockFile("start.lock")) {
+                turn.lock();
+                OptionalLong running = pid();
+                return running.isPresent() ? running.getAsLong() : launch(jvmFlags, environment);
+            }
+        }
+    }
+
+    /** Makes the calling process this node, until it closes the result or ends. */
+    public Closeable claim() throws IOException {
+        FileChannel claim = lockFile(node.name() + ".lock");
+        if (claim.tryLock() == null) {
+            claim.close();
+            throw new KestrelException(node.name() + " is already running");
+        }
+        pidFile.record(ProcessHandle.current().pid());
+        return claim;
+    }
+
+    /** Sends SIGKILL and returns at once. See {@link #awaitExit}. */
+    public void kill() throws IOException {
+        handle().ifPresent(ProcessHandle::destroyForcibly);
+    }
+
+    /** Freezes the process with SIGSTOP. */
+    public void pause() throws IOException {
+        signal("STOP");
+    }
+
+    public void resume() throws IOException {
+        signal("CONT");
+    }
+
+    public void awaitExit() throws IOException {
+        if (!Await.until(EXIT, () -> !isRunning())) {
+            throw new KestrelException(node.name() + " is still running after " + EXIT.toSeconds() + " s");
+        }
+    }
+
+    /** Stops the processes, frozen or not, and returns when they have gone. */
+    public static void stop(List<NodeProcess> processes) throws IOException {
+        for (NodeProcess process : processes) {
+            process.handle().ifPresent(ProcessHandle::destroy);
+        }
+        long deadlineNs = System.nanoTime() + GRACE.toNanos();
+        for (NodeProcess process : processes) {
+            if (!Await.until(Duration.ofNanos(deadlineNs - System.nanoTime()), () -> !process.isRunning())) {
+                process.kill();
+            }
+        }
+        for (NodeProcess process : processes) {
+            process.awaitExit();
+        }
+    }
+
+    /** An error for a node that should be running and is not, with the last words of its log. */
+    public KestrelException exited() throws IOException {
+        try (InputStream in = Files.newInputStream(log())) {
+            in.skipNBytes(Math.max(0, Files.size(log()) - LOG_TAIL_BYTES));
+            return new KestrelException(node.name() + " has stopped. " + log() + " ends:\n"
+                    + new String(in.readAllBytes(), StandardCharsets.UTF_8).strip());
+        }
+    }
+
+    private long launch(List<String> jvmFlags, Map<String, String> environment) throws IOException {
+        Ports.requireFree(node);
+        Files.createDirectories(log().getParent());
+        // A session of its own keeps the node clear of the terminal's signals. setsid keeps the pid.
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(Jvm.kestrel(
+                Stream.concat(Jvm.nodeFlags(node).stream(), jvmFlags.stream()).toList(),
+                List.of("node", "--config", clusterFile.toString(), node.name())));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log().toFile()));
+        builder.environment().putAll(environment);
+        long pid = builder.start().pid();
+        pidFile.record(pid);
+        return pid;
+    }
+
+    private FileChannel lockFile(String name) throws IOException {
+        Files.createDirectories(runDir);
+        return FileChannel.open(runDir.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    private Optional<ProcessHandle> handle() throws IOException {
+        OptionalLong pid = pid();
+        return pid.isPresent() ? ProcessHandle.of(pid.getAsLong()) : Optional.empty();
+    }
+
+    private void signal(String name) throws IOException {
+        long pid = pid().orElseThrow(() -> new KestrelException(node.name() + " is not running"));
+        Process shell = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start();
+        if (shell.onExit().join().exitValue() != 0) {
+            throw new KestrelException("could not send SIG" + name + " to " + node.name() + ", pid " + pid);
+        }
+    }
+}
