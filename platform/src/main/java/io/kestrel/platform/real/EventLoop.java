@@ -1,0 +1,256 @@
+package io.kestrel.platform.real;
+
+import io.kestrel.platform.DutyCycle;
+import io.kestrel.platform.Network;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real {@link Platform}: one thread that reads sockets, runs the duty cycles and then writes. Other threads may use
+ * only {@link #execute}, {@link #call}, {@link #sibling}, {@link #log} and {@link #close}.
+ */
+public final class EventLoop implements Platform, Executor, AutoCloseable {
+    private static final long BLOCK = 0;
+    private static final long DO_NOT_BLOCK = -1;
+    private static final long TASK_SLICE_NS = 1_000_000;
+    private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
+
+    private final Host host;
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+    private final TcpNetwork network;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final List<DutyCycle> cycles = new ArrayList<>();
+    private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+    private volatile boolean running = true;
+
+    /** What the loops of one program share. Only a server has keys to check. */
+    record Host(@Nullable Keys keys, Tls tls, Ports ports, Consumer<String> log, Consumer<Throwable> fatal) {}
+
+    private EventLoop(String name, Host host) {
+        this.host = host;
+        thread = new FastThreadLocalThread(this::run, name);
+        thread.setDaemon(host.keys() == null);
+        io = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+        network = new TcpNetwork(this, io, host);
+    }
+
+    /** Starts a loop that logs to standard error, and halts the process with status 1 if an exception escapes. */
+    public static EventLoop server(String name, Keys keys, Tls tls) {
+        // The detector takes a stack trace for one buffer in 128.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        return server(name, keys, tls, ServerLog.INSTANCE::add, ServerLog.INSTANCE::halt);
+    }
+
+    /** Starts a loop that can listen. If an exception escapes, it goes to {@code fatal} and the loop ends. */
+    public static EventLoop server(String name, Keys keys, Tls tls, Consumer<String> log, Consumer<Throwable> fatal) {
+        return start(name, new Host(keys, tls, new Ports(), log, fatal));
+    }
+
+    /** Starts a loop, on a daemon thread, that only connects. It logs to {@link System.Logger} at debug level. */
+    public static EventLoop client(String name, Tls tls, Consumer<Throwable> fatal) {
+        Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
+        return start(name, new Host(null, tls, new Ports(), log, fatal));
+    }
+
+    /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
+    public EventLoop sibling(String name) {
+        return start(name, host);
+    }
+
+    private static EventLoop start(String name, Host host) {
+        EventLoop loop = new EventLoop(name, host);
+        loop.thread.start();
+        return loop;
+    }
+
+    /** Runs a task on the loop, before its next duty cycles. Callers bound how many wait. An ended loop drops it. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            io.execute(() -> guard(task));
+        } catch (RejectedExecutionException e) {
+            if (running) {
+                throw e;
+            }
+        }
+    }
+
+    /** Runs a task on the loop and waits for it; this is how a program is built. What it throws goes to the caller. */
+    public <T extends @Nullable Object> T call(Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable attempt = () -> {
+            try {
+                result.complete(task.call());
+            } catch (IOException e) {
+                result.completeExceptionally(new UncheckedIOException(e.getMessage(), e));
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        };
+        if (io.inEventLoop()) {
+            attempt.run();
+        } else {
+            execute(attempt);
+        }
+        try {
+            CompletableFuture.anyOf(result, ended).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+        if (!result.isDone()) {
+            throw new IllegalStateException("the loop " + thread.getName() + " has ended");
+        }
+        return result.join();
+    }
+
+    /** Waits until the loop has been closed or has failed. */
+    public void awaitEnd() {
+        ended.join();
+    }
+
+    /**
+     * Writes what the sockets will take, closes them and lets the workers finish, with no further callbacks. Waits for
+     * that, unless it is called on the loop.
+     */
+    @Override
+    public void close() {
+        running = false;
+        if (!io.inEventLoop()) {
+            io.wakeup();
+            awaitEnd();
+        }
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long epochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Worker worker(String name) {
+        Lane lane = new Lane(thread.getName() + "-" + name, this);
+        lanes.add(lane);
+        return lane;
+    }
+
+    @Override
+    public void add(DutyCycle cycle) {
+        cycles.add(cycle);
+    }
+
+    @Override
+    public void log(String event) {
+        host.log().accept(thread.getName() + " " + event);
+    }
+
+    /** For channels with other protocols. Their events run on this thread, and the duty cycles run after them. */
+    public io.netty.channel.EventLoop netty() {
+        return io;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    /** Ends the loop. Netty would log the exception and carry on, so every call into a program must lead here. */
+    synchronized void fail(Throwable failure) {
+        if (running) {
+            running = false;
+            host.fatal().accept(failure);
+        }
+    }
+
+    /** Runs a callback of a channel from {@link #netty}, so that an exception stops the program like any other. */
+    public void guard(Runnable task) {
+        try {
+            if (running) {
+                task.run();
+            }
+        } catch (Throwable failure) {
+            fail(failure);
+        }
+    }
+
+    private void run() {
+        try {
+            // A deadline that stays put between ticks saves setting the timer before every wait.
+            var unused = io.scheduleWithFixedDelay(() -> {}, 0, DutyCycle.TICK_NS, TimeUnit.NANOSECONDS);
+            for (boolean busy = false; running; ) {
+                busy = turn(busy);
+            }
+        } catch (Throwable failure) {
+            fail(failure);
+        } finally {
+            release();
+        }
+    }
+
+    private boolean turn(boolean busy) {
+        long polledNs = nanoTime();
+        io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
+        long nowNs = nanoTime();
+        if (nowNs - polledNs > PAUSE_NS) {
+            // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
+            io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+            nowNs = nanoTime();
+        }
+        boolean workLeft = false;
+        for (int i = 0; i < cycles.size() && running; i++) {
+            workLeft |= cycles.get(i).run(nowNs);
+        }
+        if (running) {
+            network.flush();
+        }
+        return workLeft;
+    }
+
+    private void release() {
+        try {
+            network.close();
+            var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            while (!io.isTerminated()) {
+                io.runNow();
+            }
+            lanes.forEach(Lane::finish);
+        } finally {
+            ended.complete(null);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.kestrel.platform.real;
+
+import io.kestrel.platform.Worker;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A {@link Worker} on a thread of its own. */
+final class Lane implements Worker {
+    private static final long FINISH_SECONDS = 10;
+
+    private final EventLoop loop;
+    private final ExecutorService thread;
+    private boolean failed;
+
+    Lane(String name, EventLoop loop) {
+        this.loop = loop;
+        thread = Executors.newSingleThreadExecutor(jobs -> {
+            Thread created = new Thread(jobs, name);
+            created.setDaemon(true);
+            return created;
+        });
+    }
+
+    @Override
+    public <T> void call(Callable<T> job, Consumer<T> done) {
+        thread.execute(() -> {
+            // A later job may assume that the earlier ones worked, as a rename assumes the sync before it.
+            if (failed) {
+                return;
+            }
+            try {
+                T result = job.call();
+                loop.execute(() -> done.accept(result));
+            } catch (Throwable failure) {
+                failed = true;
+                loop.execute(() -> loop.fail(failure));
+            }
+        });
+    }
+
+    /** Waits for the queued jobs. It does not interrupt them, which would close the files that they use. */
+    void finish() {
+        thread.shutdown();
+        try {
+            if (!thread.awaitTermination(FINISH_SECONDS, TimeUnit.SECONDS)) {
+                loop.log("a worker is still busy " + FINISH_SECONDS + " s after its loop closed");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.kestrel.platform.real;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Network;
+import io.kestrel.platform.Worker;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.util.NetUtil;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The links of one loop. */
+final class TcpNetwork implements Network {
+    private final EventLoop loop;
+    private final io.netty.channel.EventLoop io;
+    private final EventLoop.Host host;
+    private final ArrayDeque<TcpLink> dirty = new ArrayDeque<>();
+    private final Handshake.Tools tools = new Handshake.Tools();
+    private final Map<String, Worker> resolvers = new HashMap<>();
+
+    TcpNetwork(EventLoop loop, io.netty.channel.EventLoop io, EventLoop.Host host) {
+        this.loop = loop;
+        this.io = io;
+        this.host = host;
+    }
+
+    @Override
+    public void listen(Address address, int maxFrameBytes, Link.Listener listener) {
+        requireLoop();
+        Keys keys = requireNonNull(host.keys(), "a client's loop cannot listen");
+        host.ports()
+                .join(address, loop, io, (channel, refusal) -> accept(channel, keys, refusal, maxFrameBytes, listener));
+    }
+
+    @Override
+    public Link connect(Address address, Key key, Link.Listener listener) {
+        requireLoop();
+        TcpLink link = new TcpLink(this, loop, io, Link.MAX_FRAME_BYTES, listener, address.toString());
+        link.dial(new ClientHandshake(key, tools), key.identity());
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+        if (literal != null) {
+            connect(link, address, new InetSocketAddress(literal, address.port()));
+        } else {
+            // Look-ups block, and a dead host's must not delay a live one's.
+            resolvers
+                    .computeIfAbsent(address.host(), name -> loop.worker("dns-" + name))
+                    .call(
+                            () -> new InetSocketAddress(address.host(), address.port()),
+                            to -> connect(link, address, to));
+        }
+        return link;
+    }
+
+    void markDirty(TcpLink link) {
+        requireLoop();
+        dirty.add(link);
+    }
+
+    void flush() {
+        for (TcpLink link = dirty.poll(); link != null; link = dirty.poll()) {
+            link.flush();
+        }
+    }
+
+    /** Netty closes the sockets when its loop shuts down. */
+    void close() {
+        host.ports().leave(loop);
+        flush();
+    }
+
+    static SocketProtocolFamily familyOf(InetSocketAddress address) {
+        return address.getAddress() instanceof Inet4Address ? SocketProtocolFamily.INET : SocketProtocolFamily.INET6;
+    }
+
+    private void connect(TcpLink link, Address address, InetSocketAddress to) {
+        if (link.isClosed()) {
+            return;
+        }
+        if (to.isUnresolved()) {
+            link.abort("the host " + address.host() + " is unknown");
+            return;
+        }
+        try {
+            var encryption = host.tls().isRequiredFor(to) ? host.tls().client(address) : null;
+            link.attach(new EpollSocketChannel(familyOf(to)), encryption);
+            link.connect(to);
+        } catch (io.netty.channel.ChannelException | Tls.Unavailable e) {
+            link.abort("cannot connect to " + address + ": " + TcpLink.describe(e));
+        }
+    }
+
+    private void accept(
+            Channel channel, Keys keys, @Nullable String refusal, int maxFrameBytes, Link.Listener listener) {
+        InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
+        TcpLink link = new TcpLink(this, loop, io, maxFrameBytes, listener, NetUtil.toSocketAddressString(peer));
+        link.accept(new ServerHandshake(
+                keys, tools, scope -> refusal != null ? refusal : host.tls().objection(channel, scope)));
+        link.attach(channel, host.tls().server());
+    }
+
+    private void requireLoop() {
+        if (!io.inEventLoop()) {
+            throw new IllegalStateException(
+                    "the network was used from " + Thread.currentThread().getName() + ", which is not its loop");
+        }
+    }
+}

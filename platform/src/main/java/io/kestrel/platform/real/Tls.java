@@ -1,0 +1,117 @@
+package io.kestrel.platform.real;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Scope;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** Which links are encrypted, and with what certificates. Only loopback may go without. All files are PEM. */
+public final class Tls {
+    /** No certificates, and so no links but those on loopback. */
+    public static final Tls NONE = new Tls(null, null, false);
+
+    private static final String PROTOCOL = "TLSv1.3";
+
+    private final @Nullable SslContext client;
+    private final @Nullable SslContext server;
+    private final boolean onLoopback;
+
+    /** A link needs TLS, but there is no certificate for it. */
+    static final class Unavailable extends RuntimeException {
+        Unavailable(String message) {
+            super(message);
+        }
+    }
+
+    private Tls(@Nullable SslContext client, @Nullable SslContext server, boolean onLoopback) {
+        this.client = client;
+        this.server = server;
+        this.onLoopback = onLoopback;
+    }
+
+    /** For a client, which trusts only the cluster's authority. */
+    public static Tls trusting(Path authority) {
+        return new Tls(build(SslContextBuilder.forClient(), authority), null, false);
+    }
+
+    /** For one of the cluster's processes, which shows its certificate both when it accepts and when it connects. */
+    public static Tls node(Path authority, Path certificate, Path privateKey) {
+        return new Tls(
+                build(SslContextBuilder.forClient().keyManager(certificate.toFile(), privateKey.toFile()), authority),
+                build(
+                        SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+                                .clientAuth(ClientAuth.OPTIONAL),
+                        authority),
+                false);
+    }
+
+    /** The same, but required on loopback too. */
+    public Tls forced() {
+        return new Tls(client, server, true);
+    }
+
+    /** What a listener of another protocol must use on this address, or null if it may go without. */
+    public @Nullable SslContext serverContext(Address address) {
+        if (!isRequiredFor(new InetSocketAddress(address.host(), address.port()))) {
+            return null;
+        }
+        if (server == null) {
+            throw new IllegalArgumentException("listening on " + address + " needs TLS, but there is no certificate");
+        }
+        return server;
+    }
+
+    boolean isRequiredFor(InetSocketAddress peer) {
+        return onLoopback || peer.isUnresolved() || !peer.getAddress().isLoopbackAddress();
+    }
+
+    ChannelHandler client(Address to) {
+        if (client == null) {
+            throw new Unavailable("TLS is required, but the certificate of the cluster's authority was not given");
+        }
+        return client.newHandler(FrameWriter.BUFFERS, to.host(), to.port());
+    }
+
+    /** Lets a client without TLS get as far as its hello, so that it can be told what is wrong. */
+    @Nullable
+    ChannelHandler server() {
+        return server == null ? null : new OptionalSslHandler(server);
+    }
+
+    /** Why an accepted connection may not be used with a key of this scope, if it may not. */
+    @Nullable
+    String objection(Channel channel, Scope scope) {
+        SslHandler encryption = channel.pipeline().get(SslHandler.class);
+        if (encryption == null) {
+            return isRequiredFor((InetSocketAddress) channel.remoteAddress())
+                    ? "TLS required: this connection is not encrypted"
+                    : null;
+        }
+        try {
+            if (scope == Scope.NODE) {
+                var unused = encryption.engine().getSession().getPeerCertificates();
+            }
+            return null;
+        } catch (SSLPeerUnverifiedException e) {
+            return "certificate required: a node's key is accepted only with a node's certificate";
+        }
+    }
+
+    private static SslContext build(SslContextBuilder builder, Path authority) {
+        try {
+            return builder.trustManager(authority.toFile()).protocols(PROTOCOL).build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot set up TLS: " + TcpLink.describe(e), e);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.platform.real;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Scope;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A server's loop and a client's, with a port between them. */
+final class Loopback implements AutoCloseable {
+    static final Keys KEYS = new Keys("0123456789abcdef0123456789abcdef");
+    static final Key TRADER = KEYS.issue(new Identity(Scope.TRADE, "42", 1));
+
+    final Address address = freeAddress();
+    final List<String> log = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    final EventLoop server;
+    final EventLoop client;
+
+    Loopback() {
+        this(Tls.NONE, Tls.NONE);
+    }
+
+    Loopback(Tls serverTls, Tls clientTls) {
+        server = EventLoop.server("server", KEYS, serverTls, log::add, failure::complete);
+        client = EventLoop.client("client", clientTls, failure::complete);
+    }
+
+    Recorder listen() {
+        return listen(server, Link.MAX_FRAME_BYTES, new Recorder());
+    }
+
+    Recorder listen(EventLoop loop, int maxFrameBytes, Recorder heard) {
+        return loop.call(() -> {
+            loop.network().listen(address, maxFrameBytes, heard);
+            return heard;
+        });
+    }
+
+    Recorder connect(Key key) {
+        return connect(address, key);
+    }
+
+    Recorder connect(Address to, Key key) {
+        Recorder heard = new Recorder();
+        client.execute(() -> client.network().connect(to, key, heard));
+        return heard;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        server.close();
+    }
+
+    private static Address freeAddress() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Address("127.0.0.1", socket.getLocalPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
