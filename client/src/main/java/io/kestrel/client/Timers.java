@@ -1,0 +1,35 @@
+package io.kestrel.client;
+
+import java.util.PriorityQueue;
+
+/** Runs actions when they are due, so that a loop with many sessions touches only those that need it. */
+public final class Timers {
+    /** Keeps a wave of timers that were set together from delaying orders. */
+    private static final int POLL_LIMIT = 64;
+
+    private record Timer(long dueNs, long order, Runnable action) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueNs != other.dueNs ? Long.signum(dueNs - other.dueNs) : Long.compare(order, other.order);
+        }
+    }
+
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private long count;
+
+    public void at(long dueNs, Runnable action) {
+        timers.add(new Timer(dueNs, count++, action));
+    }
+
+    /** Returns whether more may be due. */
+    public boolean poll(long nowNs) {
+        for (int run = 0; run < POLL_LIMIT; run++) {
+            Timer next = timers.peek();
+            if (next == null || nowNs - next.dueNs < 0) {
+                return false;
+            }
+            timers.remove().action.run();
+        }
+        return true;
+    }
+}

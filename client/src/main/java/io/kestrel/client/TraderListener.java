@@ -1,0 +1,31 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
+
+/** Hears what happens to an account, on the client's loop. A {@link Report} is valid only during the call. */
+public interface TraderListener {
+    /** After the first logon and each later one. Requests may be sent from the first on, connected or not. */
+    default void onLoggedOn(TraderMessage.LoggedOn loggedOn) {}
+
+    /** Every numbered report, answers included, once and in order. */
+    default void onReport(Report report) {}
+
+    /**
+     * The answer to a request that was sent through this session, exactly once: see its {@code request},
+     * {@code outcome}, {@code group} and {@code sequence}. It precedes that request's fills.
+     */
+    default void onAnswer(Report answer) {}
+
+    /** The reports after this number are no longer kept. Forget the account's orders: a snapshot follows. */
+    default void onReportsLost(long afterReport) {}
+
+    default void onSnapshot(TraderMessage.Snapshot part) {}
+
+    /** A connection or an attempt has failed. The session tries the next gateway by itself. */
+    default void onDisconnected(String cause) {}
+
+    /** The session is over for good. What became of its unanswered requests shows in the account's reports. */
+    default void onEnded(CloseCause cause, String detail) {}
+}

@@ -1,0 +1,49 @@
+package io.kestrel.client;
+
+import java.util.Optional;
+
+/**
+ * How a trader logs on.
+ *
+ * @param resumeAfter where an earlier run stopped, to get the reports since; empty for new reports only
+ * @param firstRequest the number of the first request; zero for the account's next. A lower number makes the first
+ *     requests resends, which is how a restarted program finds out what became of those it had sent.
+ * @param cancelOnDisconnect whether the account's orders are cancelled when a connection ends
+ * @param heartbeatMs a gateway that is silent for three of these is left for another
+ * @param maxUnanswered how many requests may follow the oldest that has no answer
+ */
+public record TraderOptions(
+        Optional<ReportCursor> resumeAfter,
+        long firstRequest,
+        boolean cancelOnDisconnect,
+        int heartbeatMs,
+        int maxUnanswered) {
+    public static final TraderOptions DEFAULT = new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16);
+
+    public TraderOptions {
+        if (firstRequest < 0 || maxUnanswered < 1 || maxUnanswered > 1 << 24) {
+            throw new IllegalArgumentException("firstRequest must be at least 0 and maxUnanswered from 1 to 2^24, not "
+                    + firstRequest + " and " + maxUnanswered);
+        }
+    }
+
+    public TraderOptions withResumeAfter(ReportCursor cursor) {
+        return new TraderOptions(Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered);
+    }
+
+    public TraderOptions withFirstRequest(long number) {
+        return new TraderOptions(resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered);
+    }
+
+    public TraderOptions withCancelOnDisconnect() {
+        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered);
+    }
+
+    public TraderOptions withHeartbeatMs(int intervalMs) {
+        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered);
+    }
+
+    public TraderOptions withMaxUnanswered(int requests) {
+        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests);
+    }
+}

@@ -1,0 +1,92 @@
+package io.kestrel.protocol;
+
+import java.util.List;
+
+/**
+ * What a trader and a gateway say to each other. The two frames that carry nearly all of the traffic are packed by
+ * hand, and either is a heartbeat when it carries nothing.
+ */
+public sealed interface TraderMessage {
+    int VERSION = 1;
+
+    /** The first byte of a trader's frame of {@link Request}s, which follow each other without lengths. */
+    int REQUESTS = 1;
+    /**
+     * The first byte of a gateway's frame of reports. Then comes the stream ID through which the trader now has all of
+     * its reports, and then {@link Report}s, each with a length byte.
+     */
+    int REPORTS = 2;
+
+    /** The longest frame that a gateway takes. */
+    int MAX_FRAME_BYTES = 16 << 10;
+
+    /** Either side gives up on a peer that has been silent for this many heartbeat intervals. */
+    int SILENT_HEARTBEATS = 3;
+
+    Codec<TraderMessage> CODEC = Codec.of(TraderMessage.class);
+
+    /**
+     * A trader's first frame.
+     *
+     * @param token see {@link #token}
+     * @param takeOver whether this may oust another client; false once this client has been logged on
+     * @param resume whether to send the reports after {@code lastReport}, rather than only new ones
+     * @param streamId the latest stream ID that the trader was given along with them, or zero
+     */
+    @Tag(3)
+    record Logon(
+            int version,
+            long token,
+            boolean takeOver,
+            boolean resume,
+            long lastReport,
+            long streamId,
+            boolean cancelOnDisconnect,
+            int heartbeatMs)
+            implements TraderMessage {
+        public static final int MIN_HEARTBEAT_MS = 20;
+        public static final int MAX_HEARTBEAT_MS = 300_000;
+
+        /** Names one connection: a client's random 40 bits, then its count of attempts, from 1. */
+        public static long token(long client, long attempt) {
+            return (client << Submission.ATTEMPT_BITS) | attempt;
+        }
+    }
+
+    /**
+     * The account's last request and report numbers at the moment that its older connections were fenced.
+     *
+     * @param streamId where the trader's reports will be resumed from
+     */
+    @Tag(4)
+    record LoggedOn(long lastRequest, long lastReport, long streamId) implements TraderMessage {}
+
+    /** A trader may ask for instruments, and for its own balances and orders. */
+    @Tag(5)
+    record Query(long call, OmsCall.Query query) implements TraderMessage {}
+
+    @Tag(6)
+    record Reply(long call, OmsReply reply) implements TraderMessage {}
+
+    /** The reports after this number are no longer kept. {@link Snapshot}s follow in their place. */
+    @Tag(7)
+    record ReportsLost(long afterReport) implements TraderMessage {}
+
+    /**
+     * Part of the account's state. Once there is no {@code more}, reports go on after {@code lastReport}; applied to
+     * the orders of all parts, they give the present state.
+     */
+    @Tag(8)
+    record Snapshot(
+            long lastRequest,
+            long lastReport,
+            long streamId,
+            List<OmsReply.Order> orders,
+            List<OmsReply.Balance> balances,
+            boolean more)
+            implements TraderMessage {}
+
+    /** A gateway's last frame. */
+    @Tag(9)
+    record Closed(CloseCause cause, String detail) implements TraderMessage {}
+}
