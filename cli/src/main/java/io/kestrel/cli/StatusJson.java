@@ -1,0 +1,83 @@
+package io.kestrel.cli;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.ClusterStatus.StreamState;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeStatus;
+import java.io.IOException;
+import java.io.StringWriter;
+
+/** A cluster's status for programs. */
+final class StatusJson {
+    private StatusJson() {}
+
+    static String of(ClusterStatus status) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = new JsonFactory().createGenerator(text).useDefaultPrettyPrinter()) {
+            json.writeStartObject();
+            json.writeArrayFieldStart("nodes");
+            for (NodeState node : status.nodes()) {
+                write(json, node);
+            }
+            json.writeEndArray();
+            json.writeArrayFieldStart("streams");
+            for (StreamState stream : status.streams()) {
+                write(json, stream);
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+        }
+        return text + "\n";
+    }
+
+    private static void write(JsonGenerator json, NodeState node) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("name", node.name());
+        json.writeStringField("group", node.group());
+        json.writeStringField("role", node.role());
+        json.writeNumberField("term", node.term());
+        json.writeObjectField("pid", node.pid() == 0 ? null : Long.valueOf(node.pid()));
+        json.writeStringField("data_dir", node.config().dataDir().toString());
+        json.writeStringField("address", node.config().address().toString());
+        json.writeStringField("note", node.note());
+        NodeStatus replica = node.replica();
+        if (replica != null) {
+            json.writeStringField("leader", replica.leader());
+            json.writeNumberField("last_index", replica.lastIndex());
+            json.writeNumberField("commit_index", replica.commitIndex());
+            json.writeNumberField("applied_index", replica.appliedIndex());
+            json.writeNumberField("snapshot_index", replica.snapshotIndex());
+            json.writeArrayFieldStart("members");
+            for (Member member : replica.members()) {
+                json.writeString(member.name());
+            }
+            json.writeEndArray();
+        }
+        json.writeEndObject();
+    }
+
+    private static void write(JsonGenerator json, StreamState stream) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("name", stream.name());
+        json.writeStringField("group", stream.group());
+        json.writeNumberField("last_id", stream.lastId());
+        json.writeNumberField("published_id", stream.publishedId());
+        json.writeNumberField("consumed_id", stream.consumedId());
+        json.writeNumberField("trimmed_id", stream.trimmedId());
+        json.writeNumberField("held_bytes", stream.heldBytes());
+        json.writeStringField("stuck", stream.stuck());
+        json.writeArrayFieldStart("consumers");
+        for (BusCall.Cursor cursor : stream.consumers()) {
+            json.writeStartObject();
+            json.writeStringField("name", cursor.consumer());
+            json.writeNumberField("committed_id", cursor.id());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,72 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.ClusterStatus.StreamState;
+import io.kestrel.protocol.NodeStatus;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A cluster's status for people. */
+final class StatusTable {
+    private static final String NONE = "-";
+
+    private StatusTable() {}
+
+    static String of(ClusterStatus status) {
+        String streams = align(
+                List.of("STREAM", "LAST", "PUBLISHED", "CONSUMED", "TRIMMED", "HELD_MIB", "TRIM WAITS FOR"),
+                status.streams().stream().map(StatusTable::row));
+        String stuck = status.streams().stream()
+                .filter(stream -> !stream.stuck().isEmpty())
+                .map(stream -> stream.name() + " is stuck: " + stream.stuck() + "\n")
+                .collect(Collectors.joining());
+        return align(
+                        List.of("NODE", "ADDRESS", "PID", "ROLE", "TERM", "APPLIED", "NOTE"),
+                        status.nodes().stream().map(StatusTable::row))
+                + (status.streams().isEmpty() ? "" : "\n" + streams)
+                + (stuck.isEmpty() ? "" : "\n" + stuck);
+    }
+
+    private static List<?> row(NodeState node) {
+        NodeStatus replica = node.replica();
+        return List.of(
+                node.name(),
+                node.config().address(),
+                node.pid() == 0 ? NONE : node.pid(),
+                node.role(),
+                replica == null ? NONE : replica.term(),
+                replica == null ? NONE : replica.appliedIndex(),
+                node.note());
+    }
+
+    private static List<?> row(StreamState stream) {
+        return List.of(
+                stream.name(),
+                stream.lastId(),
+                stream.publishedId(),
+                stream.consumedId(),
+                stream.trimmedId(),
+                stream.heldBytes() >> 20,
+                stream.holdingTrim().stream()
+                        .map(cursor -> cursor.consumer() + " (at " + cursor.id() + ", "
+                                + (stream.publishedId() - cursor.id()) + " behind)")
+                        .collect(Collectors.joining(", ")));
+    }
+
+    private static String align(List<String> header, Stream<List<?>> body) {
+        List<List<?>> rows = Stream.concat(Stream.of(header), body).toList();
+        String format = IntStream.range(0, header.size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).toString().length())
+                        .max()
+                        .orElseThrow())
+                .mapToObj(width -> "%-" + width + "s")
+                .collect(Collectors.joining("  "));
+        return rows.stream()
+                .map(row -> format.formatted(row.toArray()).stripTrailing() + "\n")
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,127 @@
+package io.kestrel.operations;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Trade;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Turns the messages of one stream into CSV rows. No field ever needs quoting. */
+public final class StreamCsv {
+    private static final String NUMBER = "-[1-9][0-9]{0,2}";
+
+    private final Reader messages = new Reader();
+    private final Reader message = new Reader();
+    private final Result result = new Result();
+    private final Trade trade = new Trade();
+    private final Request request = new Request();
+    private final Report report = new Report();
+    private final String columns;
+    private final Consumer<StringBuilder> fields;
+
+    public StreamCsv(String stream) {
+        if (!stream.matches("(results|trades|receipts|reports|orders" + NUMBER + ")" + NUMBER)) {
+            throw new IllegalArgumentException("'" + stream + "' is not the name of a stream, such as results-1, "
+                    + "trades-1, orders-1-1, receipts-1 or reports-1");
+        }
+        switch (Streams.kind(stream)) {
+            case "results" -> {
+                columns = "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity";
+                fields = this::result;
+            }
+            case "trades" -> {
+                columns = "group,result_id,instrument,buyer,seller,price,quantity";
+                fields = this::trade;
+            }
+            case "orders" -> {
+                columns = "account,request,action,instrument,side,tif,price,quantity,target";
+                fields = this::order;
+            }
+            case "receipts" -> {
+                columns = "oms_group,first_sequence,count";
+                fields = this::receipt;
+            }
+            default -> {
+                columns = "report";
+                fields = row -> row.append(report.read(message));
+            }
+        }
+    }
+
+    /** The first line, without its line end. */
+    public String header() {
+        return "id,prev_id," + columns;
+    }
+
+    /** Appends a row for each message of a block, the first of which follows {@code afterId}. */
+    public void appendRows(long afterId, DirectBuffer blockMessages, StringBuilder out) {
+        messages.wrap(blockMessages);
+        for (long id = afterId + 1; messages.nextMessage(message); id++) {
+            fields.accept(out.append(id).append(',').append(id - 1).append(','));
+            out.append('\n');
+        }
+    }
+
+    private void result(StringBuilder row) {
+        result.read(message);
+        boolean fill = result.kind == Result.Kind.FILL;
+        row.append(result.sequence).append(',').append(label(result.kind));
+        field(row, result.instrument);
+        field(row, result.account);
+        field(row, result.request);
+        field(row, result.makerAccount, fill);
+        field(row, result.makerRequest, fill);
+        field(row, result.price, fill);
+        field(row, result.quantity, result.kind != Result.Kind.MISSED);
+    }
+
+    private void trade(StringBuilder row) {
+        row.append(trade.read(message).matchingGroup);
+        field(row, trade.resultId);
+        field(row, trade.instrument);
+        field(row, trade.buyer);
+        field(row, trade.seller);
+        field(row, trade.price);
+        field(row, trade.quantity);
+    }
+
+    private void order(StringBuilder row) {
+        boolean enters = request.read(message).entersOrder();
+        row.append(request.account);
+        field(row, request.number);
+        row.append(',').append(label(request.action));
+        field(row, request.instrument);
+        row.append(enters ? (request.buy ? ",buy," : ",sell,") + label(request.tif) : ",,");
+        field(row, request.price, enters);
+        field(row, request.quantity, enters || request.action == Action.REDUCE);
+        field(row, request.target, request.hasTarget());
+    }
+
+    private void receipt(StringBuilder row) {
+        Receipt receipt = Receipt.CODEC.read(message);
+        row.append(receipt.omsGroup());
+        field(row, receipt.firstSequence());
+        field(row, receipt.count());
+    }
+
+    private static void field(StringBuilder row, long value) {
+        field(row, value, true);
+    }
+
+    private static void field(StringBuilder row, long value, boolean present) {
+        row.append(',');
+        if (present) {
+            row.append(value);
+        }
+    }
+
+    private static String label(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterFile;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Tuning;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LayoutTest {
+    private static final Path HOME = Path.of("/srv/kestrel");
+    private static final Host SMALL = new Host(2, 24L << 30);
+    private static final Host LARGE = new Host(32, 128L << 30);
+
+    @Test
+    void aSmallMachineGetsLongerTimeoutsFewerGatewaysAndSmallerHeaps() {
+        ClusterConfig small = new Layout(SMALL).toConfig(HOME);
+        ClusterConfig large = new Layout(LARGE).toConfig(HOME);
+
+        assertThat(large.tuning()).isEqualTo(Tuning.DEFAULT);
+        assertThat(small.tuning().electionTimeoutMs())
+                .isGreaterThan(large.tuning().electionTimeoutMs());
+        assertThat(small.members("gateway"))
+                .hasSizeLessThan(large.members("gateway").size());
+        assertThat(small.nodes().stream().mapToInt(NodeConfig::heapMib).sum()).isLessThanOrEqualTo(6 << 10);
+    }
+
+    @Test
+    void theAccountsAskedForCanAllConnect() {
+        assertThat(new Layout(SMALL).accounts(40_000).toConfig(HOME).members("gateway"))
+                .hasSize(3);
+    }
+
+    @Test
+    void theMembersOfAGroupAreOnDifferentHosts() {
+        ClusterConfig config = new Layout(LARGE)
+                .hosts(List.of("a", "b", "c", "d"))
+                .matchingGroups(2)
+                .toConfig(HOME);
+
+        for (String group : List.of("oms-1", "matching-1", "matching-2", "bus-1")) {
+            assertThat(config.members(group))
+                    .extracting(member -> member.address().host())
+                    .hasSize(3)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void whatItMakesIsAValidFile() {
+        ClusterConfig config = new Layout(LARGE).replicas(5).omsGroups(2).toConfig(HOME);
+
+        assertThat(ClusterFile.parse(ClusterFile.write(config, HOME), Cluster.fileIn(HOME)))
+                .isEqualTo(config);
+    }
+
+    @Test
+    void refusesPortsThatRunPastTheLast() {
+        assertThatThrownBy(() -> new Layout(SMALL).port(65_530).toConfig(HOME))
+                .hasMessageContaining("--port must be between");
+    }
+}
