@@ -59,6 +59,16 @@ public final class NodeConnection {
         return start(request, timeout, (message, exchange) -> exchange.result.complete(true));
     }
 
+    /** Asks this very node a question, and returns a copy of its reply. */
+    public CompletableFuture<DirectBuffer> query(DirectBuffer body, Duration timeout) {
+        return start(
+                number -> new NodeMessage.Call(number, true, Writer.copyOf(body)), timeout, (message, exchange) -> {
+                    if (message instanceof NodeMessage.Reply reply) {
+                        exchange.result.complete(Writer.copyOf(reply.body()));
+                    }
+                });
+    }
+
     /**
      * Reads the messages after {@code afterId} through {@code lastId} from this node's buffer. Each block is valid only
      * during its callback. The range is whole only if the future succeeds: a trim during the read ends it with a
@@ -85,6 +95,10 @@ public final class NodeConnection {
             if (nowNs - exchange.heardNs > exchange.timeout.toNanos()) {
                 exchange.fail("no answer in " + exchange.timeout.toMillis() + " ms");
             }
+        }
+        if (exchanges.isEmpty()) {
+            // The last request timed out. After a partition a new connection works long before this one would.
+            close();
         }
     }
 
@@ -199,7 +213,12 @@ public final class NodeConnection {
         }
 
         private void deliver(Block block, Exchange<Position> exchange) {
-            sink.accept(block);
+            try {
+                sink.accept(block);
+            } catch (RuntimeException e) {
+                exchange.result.completeExceptionally(e);
+                return;
+            }
             bytes += block.messages().capacity();
             send(new NodeMessage.Credit(exchange.number, bytes));
             if (chain.lastId() >= lastId) {

@@ -1,0 +1,47 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+
+/** The cluster's own bus groups. */
+final class BuiltInBus implements Bus {
+    private final Connections connections;
+    private final Function<String, List<Member>> membersOfStream;
+    private final Set<QueuedReader> readers = ConcurrentHashMap.newKeySet();
+
+    BuiltInBus(Connections connections, Function<String, List<Member>> membersOfStream) {
+        this.connections = connections;
+        this.membersOfStream = membersOfStream;
+    }
+
+    @Override
+    public StreamReader read(String stream, Chain from) {
+        readers.removeIf(reader -> !connections.drives(reader));
+        QueuedReader reader = connections.reader(membersOfStream.apply(stream), stream, from);
+        readers.add(reader);
+        return reader;
+    }
+
+    @Override
+    public BusCall.Cursors call(BusCall call, Duration timeout) {
+        DirectBuffer reply = connections
+                .group(membersOfStream.apply(call.stream()))
+                .call(call instanceof BusCall.Describe, BusCall.CODEC.encode(call), timeout);
+        BusCall.Cursors cursors = BusCall.Cursors.CODEC.decode(reply);
+        if (!cursors.error().isEmpty()) {
+            throw new KestrelException(cursors.error());
+        }
+        return cursors;
+    }
+
+    @Override
+    public void close() {
+        readers.forEach(QueuedReader::close);
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.client;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Operates one order-management group, from any thread. A refusal or a timeout is a {@link KestrelException}. */
+public final class OmsClient {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final GroupClient group;
+    private final Identity identity;
+    private final Duration timeout;
+
+    OmsClient(GroupClient group, Identity identity) {
+        this(group, identity, DEFAULT_TIMEOUT);
+    }
+
+    private OmsClient(GroupClient group, Identity identity, Duration timeout) {
+        this.group = group;
+        this.identity = identity;
+        this.timeout = timeout;
+    }
+
+    /** The same client with another limit on each call. */
+    public OmsClient within(Duration limit) {
+        return new OmsClient(group, identity, limit);
+    }
+
+    /** Needs an admin key. Changes are idempotent, so after a timeout send the same one again. */
+    public OmsReply.Done change(OmsChange change) {
+        return call(new OmsCall.Admin(identity, change), OmsReply.Done.class);
+    }
+
+    /** Sees everything that was committed before the call. */
+    public <R extends OmsReply> R query(OmsCall.Query query, Class<R> replyType) {
+        return call(query, replyType);
+    }
+
+    public OmsReply.Venue venue() {
+        return query(new OmsCall.GetVenue(), OmsReply.Venue.class);
+    }
+
+    /** Visits every page. Pages are read at different moments, so they add up only while nothing trades. */
+    public void balances(OmsCall.GetBalances range, Consumer<OmsReply.Balance> visitor) {
+        for (OmsCall.GetBalances next = range; ; ) {
+            OmsReply.Balances page = query(next, OmsReply.Balances.class);
+            page.balances().forEach(visitor);
+            if (!page.more()) {
+                return;
+            }
+            next = next.after(page);
+        }
+    }
+
+    private <R extends OmsReply> R call(OmsCall call, Class<R> replyType) {
+        OmsReply reply =
+                OmsReply.CODEC.decode(group.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), timeout));
+        if (reply instanceof OmsReply.Failed failed) {
+            throw new KestrelException(failed.cause());
+        }
+        return replyType.cast(reply);
+    }
+}

@@ -1,0 +1,71 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Position;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A named consumer of a published stream. Nothing that it has not committed is trimmed, however long it stays away,
+ * until it is retired. One thread may poll while others commit.
+ */
+public final class StreamConsumer implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final Bus bus;
+    private final String stream;
+    private final String name;
+    private final StreamReader reader;
+    private volatile long deliveredId;
+
+    private StreamConsumer(Bus bus, String stream, String name, Chain from) {
+        this.bus = bus;
+        this.stream = stream;
+        this.name = name;
+        this.deliveredId = from.lastId();
+        this.reader = bus.read(stream, from);
+    }
+
+    /** Registers the name if it is new, and reads after its last commit. What followed that commit comes again. */
+    public static StreamConsumer open(Bus bus, String stream, String name) {
+        BusCall.Cursors cursors = bus.call(new BusCall.Register(stream, name), TIMEOUT);
+        long committedId = cursors.consumers().stream()
+                .filter(cursor -> cursor.consumer().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new KestrelException(name + " was retired from " + stream + " as it registered"))
+                .id();
+        return new StreamConsumer(bus, stream, name, Chain.after(committedId));
+    }
+
+    /** Registers the name if it is new, and reads after a position that was stored together with its effects. */
+    public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
+        bus.call(new BusCall.Register(stream, name), TIMEOUT);
+        return new StreamConsumer(bus, stream, name, Chain.after(after));
+    }
+
+    /** The next messages, or none if none came in time. Fails as {@link StreamReader#poll} does. */
+    public synchronized List<Message> poll(Duration wait) {
+        Block block = reader.poll(wait);
+        if (block == null) {
+            return List.of();
+        }
+        deliveredId = block.last().id();
+        return Message.allOf(block);
+    }
+
+    /** Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. */
+    public void commit(long id) {
+        if (id > deliveredId) {
+            throw new IllegalArgumentException(
+                    name + " cannot commit ID " + id + " of " + stream + ": it has read only to " + deliveredId);
+        }
+        bus.call(new BusCall.Commit(stream, name, id), TIMEOUT);
+    }
+
+    /** Stops reading. The name stays registered. */
+    @Override
+    public void close() {
+        reader.close();
+    }
+}
