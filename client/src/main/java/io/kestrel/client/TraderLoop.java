@@ -43,7 +43,7 @@ public final class TraderLoop {
     public boolean poll(long nowNs) {
         boolean more = timers.poll(nowNs);
         for (TraderSession session = unflushed.poll(); session != null; session = unflushed.poll()) {
-            session.flush(nowNs);
+            session.flush();
         }
         return more;
     }

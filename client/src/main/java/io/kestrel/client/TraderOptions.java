@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.TraderMessage;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,9 @@ public record TraderOptions(
     public static final TraderOptions DEFAULT = new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16);
 
     public TraderOptions {
+        if (heartbeatMs < TraderMessage.Logon.MIN_HEARTBEAT_MS || heartbeatMs > TraderMessage.Logon.MAX_HEARTBEAT_MS) {
+            throw new IllegalArgumentException("heartbeatMs must be from 20 to 300000, not " + heartbeatMs);
+        }
         if (firstRequest < 0 || maxUnanswered < 1 || maxUnanswered > 1 << 24) {
             throw new IllegalArgumentException("firstRequest must be at least 0 and maxUnanswered from 1 to 2^24, not "
                     + firstRequest + " and " + maxUnanswered);

@@ -174,6 +174,15 @@ public final class TraderSession {
         listener.onDisconnected(cause);
     }
 
+    /** A key that has worked before is not the problem, so then the next gateway is tried. */
+    void onRefused(String cause) {
+        if (started) {
+            onLost(cause);
+        } else {
+            end(CloseCause.NOT_ALLOWED, cause);
+        }
+    }
+
     void onFrame(DirectBuffer frame, GatewayConnection from) {
         Reader in = loop.in.wrap(frame);
         if (in.u8() == TraderMessage.REPORTS) {
@@ -196,13 +205,13 @@ public final class TraderSession {
         } else if (!(message instanceof TraderMessage.Closed closed)) {
             throw new MalformedException("a gateway sent " + message.getClass().getSimpleName());
         } else if (closed.cause().isRetryable()) {
-            onLost(from.address() + ": " + closed.cause().label() + ": " + closed.detail());
+            from.lose(closed.cause().label() + ": " + closed.detail());
         } else {
             end(closed.cause(), closed.detail());
         }
     }
 
-    void flush(long nowNs) {
+    void flush() {
         flushDue = false;
         GatewayConnection to = connection;
         if (to == null || !loggedOn) {
@@ -218,7 +227,7 @@ public final class TraderSession {
                     unanswered.get(nextToSend, loop.request).write(frame);
                 }
             }
-            to.send(frame, nowNs);
+            to.send(frame);
         }
     }
 

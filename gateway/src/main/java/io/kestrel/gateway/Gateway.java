@@ -1,12 +1,88 @@
 package io.kestrel.gateway;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.agrona.DirectBuffer;
 
-/** One loop of a gateway process. */
+/**
+ * One loop of a gateway process. It serves traders in the binary protocol and answers operators' questions. It stores
+ * nothing, and shares nothing with other loops, so there may be any number of them.
+ */
 public final class Gateway {
+    private static final int UNREAD_STATUS_BYTES = 1 << 20;
+
+    private final Platform platform;
+    private final String name;
+    private final Sessions sessions;
+    private final BinaryConnection.Scratch scratch =
+            new BinaryConnection.Scratch(new Reader(), new Writer(), new Request());
+    private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
+
+    /** Listens on the node's address, and adds its own duty cycle. */
     public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey) {
-        platform.log("gateway " + config.node(nodeName).name() + " starts as " + nodeKey);
+        this.platform = platform;
+        this.name = nodeName;
+        this.sessions = new Sessions(platform, config, nodeKey);
+        platform.network().listen(config.node(nodeName).address(), TraderMessage.MAX_FRAME_BYTES, new Door());
+        platform.add(sessions::poll);
+    }
+
+    /** What the other protocols on this loop trade through. */
+    public Sessions sessions() {
+        return sessions;
+    }
+
+    public NodeStatus status() {
+        return new NodeStatus(
+                name, "serving", 0, "", sessions.trouble(), List.of(), 0, 0, 0, 0, 0, List.of(), List.of());
+    }
+
+    private final class Door implements Link.Listener {
+        @Override
+        public void onOpen(Link link) {
+            if (link.identity().scope() == Scope.TRADE) {
+                traders.put(link, new BinaryConnection(platform, sessions, scratch, link));
+            }
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame) {
+            BinaryConnection trader = traders.get(link);
+            if (trader != null) {
+                trader.onFrame(frame);
+            } else if (frame.capacity() > 0 && frame.getByte(0) < NodeMessage.FIRST_TAG) {
+                String detail = "trading needs an account's trade key, not " + link.identity();
+                link.send(TraderMessage.CODEC.encode(new TraderMessage.Closed(CloseCause.NOT_ALLOWED, detail)));
+                link.close();
+            } else if (link.identity().scope() == Scope.PUBLISH
+                    || link.queuedBytes() > UNREAD_STATUS_BYTES
+                    || !(NodeMessage.CODEC.decode(frame) instanceof NodeMessage.GetStatus)) {
+                throw new MalformedException("a gateway gives only its status, and only to a read, admin or node key");
+            } else {
+                link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status())));
+            }
+        }
+
+        @Override
+        public void onClose(Link link, String cause) {
+            BinaryConnection trader = traders.remove(link);
+            if (trader != null) {
+                trader.end(CloseCause.SILENT, cause);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.platform.MalformedException;
 import java.util.List;
 
 /**
@@ -50,6 +51,16 @@ public sealed interface TraderMessage {
         /** Names one connection: a client's random 40 bits, then its count of attempts, from 1. */
         public static long token(long client, long attempt) {
             return (client << Submission.ATTEMPT_BITS) | attempt;
+        }
+
+        public void requireSupported() {
+            if (version != VERSION) {
+                throw new MalformedException("this gateway speaks version " + VERSION + ", not " + version);
+            }
+            if (heartbeatMs < MIN_HEARTBEAT_MS || heartbeatMs > MAX_HEARTBEAT_MS) {
+                throw new MalformedException("the heartbeat interval must be from " + MIN_HEARTBEAT_MS + " to "
+                        + MAX_HEARTBEAT_MS + " ms, not " + heartbeatMs);
+            }
         }
     }
 

@@ -1,0 +1,68 @@
+package io.kestrel.client;
+
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.TraderMessage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One side's heartbeats on a connection. It counts its own ticks rather than reading the clock, so a pause of this
+ * process is not taken for the peer's silence.
+ */
+public final class Pulse {
+    private static final int TICKS_PER_INTERVAL = 2;
+
+    private final Platform platform;
+    private final Timers timers;
+    private final long tickNs;
+    private final Runnable beat;
+    private final Consumer<String> onSilence;
+    private final Runnable tick = this::tick;
+    private int unheardTicks;
+    private int unsentTicks;
+    private boolean deaf;
+    private boolean stopped;
+
+    public Pulse(Platform platform, Timers timers, int intervalMs, Runnable beat, Consumer<String> onSilence) {
+        this.platform = platform;
+        this.timers = timers;
+        this.tickNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / TICKS_PER_INTERVAL;
+        this.beat = beat;
+        this.onSilence = onSilence;
+        // At a random phase, so that connections which start together do not beat together.
+        timers.at(platform.nanoTime() + platform.random().nextLong(tickNs + 1), tick);
+    }
+
+    public void heard() {
+        unheardTicks = 0;
+    }
+
+    public void sent() {
+        unsentTicks = 0;
+    }
+
+    /** While this side does not read, the peer's silence means nothing. */
+    public void setDeaf(boolean deaf) {
+        this.deaf = deaf;
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        unheardTicks = deaf ? 0 : unheardTicks + 1;
+        if (unheardTicks > TraderMessage.SILENT_HEARTBEATS * TICKS_PER_INTERVAL) {
+            onSilence.accept("nothing was heard for " + TraderMessage.SILENT_HEARTBEATS + " heartbeat intervals");
+            return;
+        }
+        if (++unsentTicks >= TICKS_PER_INTERVAL) {
+            unsentTicks = 0;
+            beat.run();
+        }
+        timers.at(platform.nanoTime() + tickNs, tick);
+    }
+}

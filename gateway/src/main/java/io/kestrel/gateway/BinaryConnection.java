@@ -1,0 +1,144 @@
+package io.kestrel.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.Pulse;
+import io.kestrel.gateway.session.Session;
+import io.kestrel.gateway.session.Sessions;
+import io.kestrel.gateway.session.TraderPort;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The binary protocol: turns one link's frames into calls of its session, and back. */
+final class BinaryConnection implements TraderPort {
+    private static final long LOGON_NS = 5_000_000_000L;
+
+    /** Buffers that the connections of a loop share, so that they stay in the cache. */
+    record Scratch(Reader in, Writer out, Request request) {}
+
+    private final Platform platform;
+    private final Sessions sessions;
+    private final Scratch scratch;
+    private final Link link;
+    private @Nullable Session session;
+    private @Nullable Pulse pulse;
+    private boolean closed;
+
+    BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link) {
+        this.platform = platform;
+        this.sessions = sessions;
+        this.scratch = scratch;
+        this.link = link;
+        sessions.timers().at(platform.nanoTime() + LOGON_NS, () -> {
+            if (session == null) {
+                end(CloseCause.SILENT, "no logon came in time");
+            }
+        });
+    }
+
+    void onFrame(DirectBuffer frame) {
+        try {
+            if (session == null) {
+                logOn(frame);
+            } else {
+                requireNonNull(pulse).heard();
+                trade(frame, session);
+            }
+        } catch (MalformedException e) {
+            end(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    void end(CloseCause cause, String detail) {
+        if (session != null) {
+            session.close(cause, detail);
+        } else if (!closed) {
+            close(new TraderMessage.Closed(cause, detail));
+        }
+    }
+
+    @Override
+    public void sendReport(long streamId, Reader report) {
+        Writer frame = reportsFrame(streamId).u8(report.remaining());
+        send(frame.bytes(report.buffer(), report.position(), report.remaining()));
+    }
+
+    @Override
+    public void send(TraderMessage message) {
+        send(TraderMessage.CODEC.write(message, scratch.out.clear()));
+    }
+
+    @Override
+    public void close(TraderMessage.Closed cause) {
+        closed = true;
+        send(cause);
+        link.close();
+        if (pulse != null) {
+            pulse.stop();
+        }
+    }
+
+    @Override
+    public long queuedBytes() {
+        return link.queuedBytes();
+    }
+
+    @Override
+    public void pauseReads(boolean paused) {
+        requireNonNull(pulse).setDeaf(paused);
+        link.pauseReads(paused);
+    }
+
+    private void logOn(DirectBuffer frame) {
+        if (!(TraderMessage.CODEC.decode(frame) instanceof TraderMessage.Logon logon)) {
+            throw new MalformedException("the first frame must be a logon");
+        }
+        logon.requireSupported();
+        Session started = sessions.logOn(link.identity(), logon, false, this);
+        session = started;
+        pulse = new Pulse(
+                platform,
+                sessions.timers(),
+                logon.heartbeatMs(),
+                () -> beat(started),
+                cause -> end(CloseCause.SILENT, cause));
+    }
+
+    private void trade(DirectBuffer frame, Session as) {
+        Reader in = scratch.in.wrap(frame);
+        if (in.u8() == TraderMessage.REQUESTS) {
+            while (in.remaining() > 0) {
+                as.submit(scratch.request.read(in));
+            }
+        } else if (TraderMessage.CODEC.decode(frame) instanceof TraderMessage.Query query) {
+            as.query(query.query(), reply -> send(new TraderMessage.Reply(query.call(), reply)));
+        } else {
+            throw new MalformedException("after its logon a trader sends only requests and queries");
+        }
+    }
+
+    private void beat(Session of) {
+        if (link.queuedBytes() == 0) {
+            send(reportsFrame(of.streamId()));
+        }
+    }
+
+    private Writer reportsFrame(long streamId) {
+        return scratch.out.clear().u8(TraderMessage.REPORTS).varint(streamId);
+    }
+
+    private void send(Writer frame) {
+        if (pulse != null) {
+            pulse.sent();
+        }
+        link.send(frame.view());
+    }
+}

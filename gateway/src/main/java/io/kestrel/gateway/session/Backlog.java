@@ -1,0 +1,45 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.Writer;
+import org.agrona.DirectBuffer;
+
+/** Items that wait for room in the window, oldest first. */
+final class Backlog {
+    private static final int KEPT_BYTES = 4 << 10;
+
+    private Writer items = new Writer(0);
+    private int taken;
+
+    /** Where the next item is appended. */
+    Writer tail() {
+        return items;
+    }
+
+    int bytes() {
+        return items.length() - taken;
+    }
+
+    /** Moves whole items until at least {@code wantedBytes} have gone or none are left, and returns how many bytes. */
+    int moveTo(Writer batch, int wantedBytes) {
+        DirectBuffer view = items.view();
+        int end = taken;
+        while (end < view.capacity() && end - taken < wantedBytes) {
+            end += 1 + (view.getByte(end) & 0xFF);
+        }
+        int moved = end - taken;
+        batch.bytes(view, taken, moved);
+        taken = end;
+        if (bytes() == 0) {
+            clear();
+        } else if (taken > KEPT_BYTES && taken > bytes()) {
+            items = new Writer(bytes()).bytes(view, taken, bytes());
+            taken = 0;
+        }
+        return moved;
+    }
+
+    void clear() {
+        items = items.length() > KEPT_BYTES ? new Writer(0) : items.clear();
+        taken = 0;
+    }
+}

@@ -1,0 +1,185 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.client.Subscription;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Block;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Reads a group's older reports for the traders who are behind. One scan serves all who are about equally far behind,
+ * and those who come while it runs share the next, so a crowd of reconnects costs a few scans.
+ */
+final class CatchUp {
+    private static final int MAX_SCANS = 3;
+    /** A trader will share a scan that has to pass this many messages before it comes to the trader's. */
+    private static final long NEAR_IDS = 2_000_000;
+    /** Only a scan that has run this long gets another beside it. */
+    private static final long LONG_SCAN_NS = 250_000_000;
+
+    private static final long GAP_NS = 2_000_000;
+
+    private final Platform platform;
+    private final ReportFeed feed;
+    private final Supplier<Subscription> subscriptions;
+    private final Set<Delivery> waiting = new LinkedHashSet<>();
+    private final List<Scan> scans = new ArrayList<>();
+    private final ReportReader reports = new ReportReader();
+    private long startedNs;
+    private long started;
+    private long trimmedId;
+
+    CatchUp(Platform platform, ReportFeed feed, Supplier<Subscription> subscriptions) {
+        this.platform = platform;
+        this.feed = feed;
+        this.subscriptions = subscriptions;
+        this.startedNs = platform.nanoTime() - LONG_SCAN_NS;
+    }
+
+    long started() {
+        return started;
+    }
+
+    /** The stream is known to be trimmed at least this far. */
+    long trimmedId() {
+        return trimmedId;
+    }
+
+    void add(Delivery behind) {
+        waiting.add(behind);
+    }
+
+    void remove(Delivery delivery) {
+        waiting.remove(delivery);
+        scans.forEach(scan -> scan.members.remove(delivery.account(), delivery));
+    }
+
+    void poll(long nowNs) {
+        boolean running = false;
+        for (int i = 0; i < scans.size(); i++) {
+            running |= scans.get(i).poll(nowNs);
+        }
+        if (!waiting.isEmpty() && nowNs - startedNs >= (running ? LONG_SCAN_NS : GAP_NS)) {
+            startedNs = nowNs;
+            scans.stream().filter(scan -> scan.running).forEach(Scan::takeWaiting);
+            if (!waiting.isEmpty()) {
+                idleScan().ifPresent(scan -> scan.start(firstNeededId()));
+            }
+        }
+    }
+
+    private Optional<Scan> idleScan() {
+        if (scans.size() < MAX_SCANS && scans.stream().allMatch(scan -> scan.running)) {
+            scans.add(new Scan(subscriptions.get()));
+        }
+        return scans.stream().filter(scan -> !scan.running).findFirst();
+    }
+
+    /** Early enough for the longest waiter, and for those who are not far behind it. */
+    private long firstNeededId() {
+        long longestWaiterId = cursorOf(waiting.iterator().next());
+        return waiting.stream()
+                .mapToLong(this::cursorOf)
+                .filter(id -> id >= longestWaiterId - NEAR_IDS)
+                .min()
+                .orElseThrow();
+    }
+
+    private long cursorOf(Delivery delivery) {
+        return Math.max(delivery.streamId(), trimmedId);
+    }
+
+    private final class Scan implements Subscription.Sink {
+        private final Subscription subscription;
+        private final Int2ObjectHashMap<Delivery> members = new Int2ObjectHashMap<>();
+        private boolean running;
+        private long lastId;
+        private long reviewAtId;
+
+        Scan(Subscription subscription) {
+            this.subscription = subscription;
+        }
+
+        void start(long afterId) {
+            started++;
+            running = true;
+            lastId = afterId;
+            takeWaiting();
+            subscription.read(Chain.after(afterId), this);
+            review();
+        }
+
+        void takeWaiting() {
+            waiting.removeIf(delivery -> {
+                long aheadIds = cursorOf(delivery) - lastId;
+                if (aheadIds < 0 || aheadIds > NEAR_IDS) {
+                    return false;
+                }
+                members.put(delivery.account(), delivery);
+                return true;
+            });
+            reviewAtId = feed.lastId();
+        }
+
+        boolean poll(long nowNs) {
+            subscription.poll(nowNs);
+            if (running && lastId >= reviewAtId) {
+                review();
+            }
+            stopIfDone();
+            return running;
+        }
+
+        @Override
+        public void onBlock(Block block) {
+            for (reports.wrap(block); reports.next(); ) {
+                Delivery member = members.get(reports.account());
+                if (member != null && !member.onScanned(reports)) {
+                    members.remove(reports.account());
+                }
+            }
+            lastId = block.last().id();
+            subscription.credit(block.messages().capacity());
+            stopIfDone();
+        }
+
+        /** Whoever needed the trimmed part finds out from the numbers of the reports that are left. */
+        @Override
+        public void onFailure(KestrelException cause) {
+            if (cause instanceof RangeUnavailableException gone) {
+                trimmedId = gone.trimmedId();
+            } else {
+                platform.log("a scan for missed reports failed: " + cause.getMessage());
+            }
+            running = false;
+            members.values().forEach(waiting::add);
+            members.clear();
+        }
+
+        /** Lets go of the members whose reports should all have come by now. */
+        private void review() {
+            reviewAtId = feed.lastId();
+            for (Delivery member : new ArrayList<>(members.values())) {
+                if (member.latestId() <= lastId) {
+                    members.remove(member.account());
+                    member.onNotFound();
+                }
+            }
+        }
+
+        private void stopIfDone() {
+            if (running && members.isEmpty()) {
+                running = false;
+                subscription.release();
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.TraderMessage;
+
+/**
+ * Gives a session each of its numbered reports once and in order, and holds none of them. A trader who has just
+ * reconnected, or who reads slowly, is simply behind: what it has missed is read again from the stream.
+ */
+final class Delivery {
+    private static final long FIRST_LOOK_NS = 1_000_000;
+    private static final long LAST_LOOK_NS = 200_000_000;
+    private static final long STALL_NS = 30_000_000_000L;
+
+    private final Sessions sessions;
+    private final OmsGroup group;
+    private final Session session;
+    private final TraderPort port;
+
+    private boolean live = true;
+    private boolean closed;
+    private long sentReport;
+    /** While behind: the next report lies after this ID. */
+    private long cursorId;
+    /** Whether the cursor is only the trader's word. */
+    private boolean cursorClaimed;
+    /** The account's latest report that the feed has seen, which lies at or before {@link #latestId}. */
+    private long latestReport;
+
+    private long latestId;
+
+    Delivery(Sessions sessions, OmsGroup group, Session session, TraderPort port, long lastReport, long streamId) {
+        this.sessions = sessions;
+        this.group = group;
+        this.session = session;
+        this.port = port;
+        this.sentReport = lastReport;
+        this.latestReport = lastReport;
+        this.latestId = streamId;
+    }
+
+    int account() {
+        return session.account();
+    }
+
+    long streamId() {
+        return live ? group.feed.lastId() : cursorId;
+    }
+
+    long latestId() {
+        return latestId;
+    }
+
+    void resumeAfter(long lastReport, long streamId) {
+        sentReport = lastReport;
+        cursorId = Math.min(streamId, latestId);
+        cursorClaimed = cursorId > 0;
+        catchUp();
+    }
+
+    void close() {
+        closed = true;
+        group.catchUp.remove(this);
+    }
+
+    void onLive(long number, ReportReader report) {
+        if (number != latestReport + 1) {
+            throw new IllegalStateException("account " + account() + " has report " + number + " after " + latestReport
+                    + ", at stream ID " + report.id());
+        }
+        latestReport = number;
+        latestId = report.id();
+        if (live && number > sentReport) {
+            offer(report);
+        }
+    }
+
+    /** Takes one of the account's reports from a scan, and returns whether it wants more. */
+    boolean onScanned(ReportReader report) {
+        long number = report.decode().number;
+        if (number <= sentReport) {
+            return true;
+        }
+        if (number > sentReport + 1) {
+            onNotFound();
+            return false;
+        }
+        cursorClaimed = false;
+        if (!offer(report)) {
+            return false;
+        }
+        cursorId = report.id();
+        live = sentReport >= latestReport;
+        return !live;
+    }
+
+    /** A scan has passed the place where the next report should have been. */
+    void onNotFound() {
+        if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
+            resumeAfter(sentReport, 0);
+        } else {
+            port.send(new TraderMessage.ReportsLost(sentReport));
+            new SnapshotSender(session, port, this).start();
+        }
+    }
+
+    /** Runs {@code next} once the trader has read most of what it was sent, or drops one that reads nothing. */
+    void whenDrained(Runnable next) {
+        look(next, FIRST_LOOK_NS, port.queuedBytes(), 0);
+    }
+
+    private void look(Runnable next, long waitNs, long queuedBefore, long stalledNs) {
+        if (closed) {
+            return;
+        }
+        long queued = port.queuedBytes();
+        if (queued <= sessions.queueLimitBytes() / 2) {
+            next.run();
+        } else if (stalledNs >= STALL_NS) {
+            session.close(CloseCause.SLOW_READER, "nothing was read for " + STALL_NS / 1_000_000_000 + " s");
+        } else {
+            long stalledThenNs = queued < queuedBefore ? waitNs : stalledNs + waitNs;
+            long nextWaitNs = Math.min(2 * waitNs, LAST_LOOK_NS);
+            sessions.timers()
+                    .at(sessions.platform.nanoTime() + waitNs, () -> look(next, nextWaitNs, queued, stalledThenNs));
+        }
+    }
+
+    private boolean offer(ReportReader report) {
+        if (port.queuedBytes() > sessions.queueLimitBytes()) {
+            live = false;
+            cursorId = report.id() - 1;
+            whenDrained(this::catchUp);
+            return false;
+        }
+        sentReport++;
+        port.sendReport(report.id(), report.bytes());
+        return true;
+    }
+
+    private void catchUp() {
+        live = sentReport >= latestReport;
+        if (!live) {
+            group.catchUp.add(this);
+        }
+    }
+}

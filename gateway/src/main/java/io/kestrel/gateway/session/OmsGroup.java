@@ -1,0 +1,100 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.client.Caller;
+import io.kestrel.client.Subscription;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Submission;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/** Everything that one loop has to do with one order-management group. No part of it waits for another group. */
+final class OmsGroup {
+    /** Far longer than a failover. After it this gateway may be the one that is cut off, so traders try another. */
+    private static final long LEADERLESS_NS = 3_000_000_000L;
+
+    private static final long LEASE_RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_RENEWAL_MS);
+
+    final Submitter submitter;
+    final ReportFeed feed;
+    final CatchUp catchUp;
+
+    private final String name;
+    private final Caller caller;
+    private final long leaseId;
+    private int leaseHolders;
+    private long leasedNs;
+    private long ledNs;
+
+    OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
+        this.name = "oms-" + number;
+        List<Member> members = config.members(name);
+        Supplier<Subscription> reports = () -> new Subscription(platform, members, nodeKey, Streams.reports(number));
+        this.caller = new Caller(platform, members, nodeKey);
+        this.submitter =
+                new Submitter(platform, members, nodeKey, config.tuning().logSegmentBytes());
+        this.feed = new ReportFeed(platform, this, reports.get());
+        this.catchUp = new CatchUp(platform, feed, reports);
+        this.leaseId = platform.random().nextLong();
+        this.ledNs = platform.nanoTime();
+        this.leasedNs = ledNs;
+    }
+
+    void logIn(int account, long token, int keySerial, int options) {
+        leaseHolders += (options & Submission.CANCEL_ON_DISCONNECT) != 0 ? 1 : 0;
+        Submission.login(submitter.control(), account, token, keySerial, leaseId, options);
+    }
+
+    void logOut(int account, long token, int options) {
+        leaseHolders -= (options & Submission.CANCEL_ON_DISCONNECT) != 0 ? 1 : 0;
+        Submission.disconnect(submitter.control(), account, token);
+    }
+
+    /** Returns a number for {@link #cancel}. A refused call is answered with {@link OmsReply.Failed}. */
+    long call(OmsCall call, Consumer<OmsReply> answer) {
+        return caller.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), new Caller.Answer() {
+            @Override
+            public void onReply(DirectBuffer body) {
+                answer.accept(OmsReply.CODEC.decode(body));
+            }
+
+            @Override
+            public void onRejected(String cause) {
+                answer.accept(new OmsReply.Failed(cause));
+            }
+        });
+    }
+
+    void cancel(long call) {
+        caller.cancel(call);
+    }
+
+    void poll(long nowNs) {
+        caller.poll(nowNs);
+        feed.poll(nowNs);
+        catchUp.poll(nowNs);
+        if (submitter.hasLeader()) {
+            ledNs = nowNs;
+        } else if (nowNs - ledNs > LEADERLESS_NS) {
+            ledNs = nowNs;
+            feed.closeAll("this gateway sees no leader of " + name);
+        }
+        if (leaseHolders > 0 && nowNs - leasedNs >= LEASE_RENEWAL_NS && submitter.hasRoomForControl()) {
+            leasedNs = nowNs;
+            Submission.lease(submitter.control(), leaseId);
+        }
+        submitter.poll(nowNs);
+    }
+
+    String describe() {
+        return name + " has no leader (" + submitter.describe() + ")";
+    }
+}

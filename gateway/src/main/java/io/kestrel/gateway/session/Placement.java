@@ -1,0 +1,89 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds each account's group. Accounts never move, so the groups are asked only about one that is not yet known. */
+final class Placement {
+    private final List<View> views = new ArrayList<>();
+    /** Each with the clock's value when it came: only an answer to a later question can rule it out. */
+    private final Map<Session, Long> waiting = new LinkedHashMap<>();
+
+    private long clock;
+
+    Placement(List<OmsGroup> groups) {
+        groups.forEach(group -> views.add(new View(group)));
+    }
+
+    void place(Session session) {
+        OmsGroup group = groupOf(session.account());
+        if (group != null) {
+            session.join(group);
+        } else {
+            waiting.put(session, ++clock);
+            views.forEach(View::refresh);
+        }
+    }
+
+    void forget(Session session) {
+        waiting.remove(session);
+    }
+
+    private @Nullable OmsGroup groupOf(int account) {
+        for (View view : views) {
+            if (view.accounts.stream().anyMatch(range -> range.contains(account))) {
+                return view.group;
+            }
+        }
+        return null;
+    }
+
+    private void settle() {
+        long allAsOf = views.stream().mapToLong(view -> view.asOf).min().orElse(clock);
+        new LinkedHashMap<>(waiting).forEach((session, cameAt) -> {
+            OmsGroup group = groupOf(session.account());
+            if (group != null) {
+                forget(session);
+                session.join(group);
+            } else if (cameAt <= allAsOf) {
+                session.close(CloseCause.UNKNOWN_ACCOUNT, "there is no account " + session.account());
+            }
+        });
+    }
+
+    /** What one group has said. */
+    private final class View {
+        private final OmsGroup group;
+        private List<AccountRange> accounts = List.of();
+        private long asOf;
+        private boolean asking;
+
+        View(OmsGroup group) {
+            this.group = group;
+        }
+
+        void refresh() {
+            if (asking || asOf == clock || waiting.isEmpty()) {
+                return;
+            }
+            asking = true;
+            long askedAt = clock;
+            group.call(new OmsCall.GetVenue(), reply -> {
+                asking = false;
+                if (reply instanceof OmsReply.Venue venue) {
+                    accounts = venue.accounts();
+                    asOf = askedAt;
+                    settle();
+                    refresh();
+                }
+            });
+        }
+    }
+}

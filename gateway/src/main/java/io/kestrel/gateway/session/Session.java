@@ -1,0 +1,249 @@
+package io.kestrel.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.TraderSession;
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TraderMessage;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's use of one account, from its logon to its end. It knows nothing of the wire format. */
+public final class Session {
+    private static final long LOGON_NS = 10_000_000_000L;
+    private static final int MAX_CALLS = 8;
+    /** Room for what cannot be sent later instead, such as replies, on top of the limit for reports. */
+    private static final long UNREAD_SLACK_BYTES = 2 << 20;
+
+    /** The account's previous session on this loop, if that has not closed yet. */
+    @Nullable
+    Session older;
+
+    private final Sessions sessions;
+    private final Identity identity;
+    private final TraderMessage.Logon logon;
+    private final int options;
+    private final TraderPort port;
+    private final Set<Long> calls = new TreeSet<>();
+    private int account;
+    private @Nullable OmsGroup group;
+    private Submitter.@Nullable Lane lane;
+    private @Nullable Delivery delivery;
+    private boolean loginSent;
+    private boolean closed;
+    private long number;
+    private long highestRequest;
+    /** A resubmitted batch also gets repeated answers, but the trader has asked for none above this. */
+    private long highestResend;
+
+    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, boolean echo, TraderPort port) {
+        this.sessions = sessions;
+        this.identity = identity;
+        this.logon = logon;
+        this.port = port;
+        this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
+                | (logon.takeOver() ? Submission.TAKE_OVER : 0)
+                | (echo ? Submission.ECHO : 0);
+    }
+
+    public int account() {
+        return account;
+    }
+
+    /** The trader has been sent all of its reports through this ID. Heartbeats carry it. */
+    public long streamId() {
+        return delivery == null ? 0 : delivery.streamId();
+    }
+
+    /** Passes a request on. Its answer comes as a report. */
+    public void submit(Request request) {
+        if (closed) {
+            return;
+        }
+        if (lane == null) {
+            close(CloseCause.MALFORMED, "a request came before the logon was answered");
+        } else if (request.account != account) {
+            close(CloseCause.NOT_ALLOWED, "the key trades as account " + account + ", not " + request.account);
+        } else if (!lane.submit(request)) {
+            close(CloseCause.UNAVAILABLE, "this gateway holds too many requests that order management has yet to take");
+        } else if (request.number > highestRequest) {
+            highestRequest = request.number;
+        } else {
+            highestResend = Math.max(highestResend, request.number);
+        }
+    }
+
+    /** Answers a trader's query, unless the session closes first. */
+    public void query(OmsCall.Query query, Consumer<OmsReply> answer) {
+        if (closed || closeIfSwamped()) {
+            return;
+        }
+        if (delivery == null) {
+            close(CloseCause.MALFORMED, "a query came before the logon was answered");
+        } else if (!isOwn(query)) {
+            answer.accept(new OmsReply.Failed("a trader may ask only for instruments and its own balances and orders"));
+        } else if (calls.size() >= MAX_CALLS) {
+            answer.accept(new OmsReply.Failed(MAX_CALLS + " queries are already waiting for an answer"));
+        } else {
+            call(query, answer);
+        }
+    }
+
+    /** Ends the session. Whatever has reached order management still takes effect. */
+    public void close(CloseCause cause, String detail) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        sessions.resize(-1);
+        sessions.placement.forget(this);
+        if (lane != null) {
+            lane.close();
+        }
+        if (delivery != null) {
+            delivery.close();
+        }
+        if (group != null) {
+            calls.forEach(group::cancel);
+            group.feed.remove(this);
+            if (loginSent) {
+                group.logOut(account, logon.token(), options);
+            }
+        }
+        port.close(new TraderMessage.Closed(cause, detail));
+    }
+
+    void start() {
+        if (closed) {
+            return;
+        }
+        try {
+            account = TraderSession.accountOf(identity);
+        } catch (IllegalArgumentException e) {
+            close(CloseCause.NOT_ALLOWED, String.valueOf(e.getMessage()));
+            return;
+        }
+        if (logon.token() == 0 || logon.lastReport() < 0 || logon.streamId() < 0) {
+            close(CloseCause.MALFORMED, "a logon needs a token, and a last report and stream ID of at least 0");
+            return;
+        }
+        sessions.timers().at(sessions.platform.nanoTime() + LOGON_NS, () -> {
+            if (delivery == null) {
+                close(CloseCause.UNAVAILABLE, "order management did not answer the logon in time");
+            }
+        });
+        sessions.placement.place(this);
+    }
+
+    void join(OmsGroup found) {
+        group = found;
+        if (!found.submitter.hasRoomForControl() || !found.feed.add(this)) {
+            close(CloseCause.UNAVAILABLE, "too many logons are waiting for order management");
+        }
+    }
+
+    void logIn() {
+        loginSent = true;
+        requireNonNull(group).logIn(account, logon.token(), identity.serial(), options);
+    }
+
+    /** Calls the account's group. The answer does not come if the session closes first. */
+    public void call(OmsCall call, Consumer<OmsReply> answer) {
+        if (closed) {
+            return;
+        }
+        long[] id = {0};
+        boolean[] answered = {false};
+        id[0] = requireNonNull(group).call(call, reply -> {
+            answered[0] = true;
+            calls.remove(id[0]);
+            answer.accept(reply);
+        });
+        if (!answered[0]) {
+            calls.add(id[0]);
+        }
+    }
+
+    void onReport(ReportReader reader) {
+        if (closed) {
+            return;
+        }
+        Report report = reader.decode();
+        switch (report.kind) {
+            case LOGGED_IN -> onLoggedIn(report, reader.id());
+            case LOGIN_REFUSED, SESSION_ENDED -> {
+                if (report.token == logon.token()) {
+                    end(report.outcome);
+                }
+            }
+            case RESENT, MISNUMBERED -> {
+                boolean asked = report.request <= highestResend || report.outcome == Outcome.SKIPS_AHEAD;
+                if (delivery != null && report.session == number && asked && !closeIfSwamped()) {
+                    port.sendReport(streamId(), reader.bytes());
+                }
+            }
+            default -> {
+                if (delivery != null) {
+                    delivery.onLive(report.number, reader);
+                }
+            }
+        }
+    }
+
+    private void onLoggedIn(Report report, long streamId) {
+        if (report.token != logon.token()) {
+            // A session that is still waiting has its own login later in the log.
+            if (delivery != null) {
+                end(Outcome.FENCED);
+            }
+        } else if (delivery == null) {
+            if (logon.resume() && logon.lastReport() > report.lastReport) {
+                close(CloseCause.AHEAD, "the last report is " + report.lastReport + ", not " + logon.lastReport());
+                return;
+            }
+            OmsGroup home = requireNonNull(group);
+            number = report.session;
+            highestRequest = report.lastRequest;
+            lane = home.submitter.lane(number, port);
+            Delivery reports = new Delivery(sessions, home, this, port, report.lastReport, streamId);
+            delivery = reports;
+            if (logon.resume()) {
+                reports.resumeAfter(logon.lastReport(), logon.streamId());
+            }
+            port.send(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, reports.streamId()));
+        }
+    }
+
+    private void end(Outcome outcome) {
+        switch (outcome) {
+            case FENCED -> close(CloseCause.SUPERSEDED, "a later logon has taken over account " + account);
+            case REVOKED_KEY -> close(CloseCause.REVOKED_KEY, "the key has been revoked");
+            case UNKNOWN_ACCOUNT -> close(CloseCause.UNKNOWN_ACCOUNT, "there is no account " + account);
+            default -> close(CloseCause.UNAVAILABLE, "order management ended the session: " + outcome.label());
+        }
+    }
+
+    /** Closes the session if the trader leaves too much unread. A port asks before it answers anything by itself. */
+    public boolean closeIfSwamped() {
+        if (port.queuedBytes() > sessions.queueLimitBytes() + UNREAD_SLACK_BYTES) {
+            close(CloseCause.SLOW_READER, "too many answers are unread");
+        }
+        return closed;
+    }
+
+    private boolean isOwn(OmsCall.Query query) {
+        return query instanceof OmsCall.GetInstruments
+                || (query instanceof OmsCall.GetBalances b && b.account() == account && b.lastAccount() == account)
+                || (query instanceof OmsCall.GetOpenOrders orders && orders.account() == account)
+                || (query instanceof OmsCall.GetOrder order && order.account() == account);
+    }
+}

@@ -1,0 +1,87 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.client.Timers;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.TraderMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The trading sessions of one loop, whatever their wire format, and its links to order management. */
+public final class Sessions {
+    private static final long QUEUED_BYTES = 256L << 20;
+    private static final long LEAST_QUEUED_BYTES = 32 << 10;
+    private static final long MOST_QUEUED_BYTES = 4 << 20;
+
+    final Platform platform;
+    final Placement placement;
+
+    private final Timers timers = new Timers();
+    private final List<OmsGroup> groups = new ArrayList<>();
+    private int count;
+    private long queueLimitBytes = MOST_QUEUED_BYTES;
+
+    public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
+        this.platform = platform;
+        for (int number = 1; number <= config.groups("oms"); number++) {
+            groups.add(new OmsGroup(platform, config, number, nodeKey));
+        }
+        this.placement = new Placement(groups);
+    }
+
+    /**
+     * Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed.
+     *
+     * @param echo whether reports repeat the requests that cause them
+     */
+    public Session logOn(Identity identity, TraderMessage.Logon logon, boolean echo, TraderPort port) {
+        resize(1);
+        Session session = new Session(this, identity, logon, echo, port);
+        // Later, so that a port is never called before it knows its session.
+        timers.at(platform.nanoTime(), session::start);
+        return session;
+    }
+
+    public Timers timers() {
+        return timers;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** How many times the reports streams have been searched for missed reports. */
+    public long scans() {
+        return groups.stream().mapToLong(group -> group.catchUp.started()).sum();
+    }
+
+    /** Which groups cannot be reached, and why. Empty if all is well. */
+    public String trouble() {
+        return groups.stream()
+                .filter(group -> !group.submitter.hasLeader())
+                .map(OmsGroup::describe)
+                .collect(Collectors.joining("; "));
+    }
+
+    /** Sends what the sessions were given in this cycle, and returns whether work is left. */
+    public boolean poll(long nowNs) {
+        boolean more = timers.poll(nowNs);
+        for (int i = 0; i < groups.size(); i++) {
+            groups.get(i).poll(nowNs);
+        }
+        return more;
+    }
+
+    /** One trader's share of the memory for unread reports. */
+    long queueLimitBytes() {
+        return queueLimitBytes;
+    }
+
+    void resize(int change) {
+        count += change;
+        queueLimitBytes = Math.max(LEAST_QUEUED_BYTES, Math.min(MOST_QUEUED_BYTES, QUEUED_BYTES / (count + 1)));
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TraderMessage;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Sends a trader whose reports are gone its open orders and balances, a page at a time, and then resumes reports. */
+final class SnapshotSender {
+    private final Session session;
+    private final TraderPort port;
+    private final Delivery delivery;
+
+    SnapshotSender(Session session, TraderPort port, Delivery delivery) {
+        this.session = session;
+        this.port = port;
+        this.delivery = delivery;
+    }
+
+    void start() {
+        ask(new OmsCall.GetOpenOrders(session.account(), 0), OmsReply.OpenOrders.class, page -> onOrders(page, page));
+    }
+
+    /** Reports carry an order's whole state, so those after the first page correct whatever later pages show. */
+    private void onOrders(OmsReply.OpenOrders first, OmsReply.OpenOrders page) {
+        send(first, page.orders(), List.of(), true);
+        if (page.more()) {
+            long last = page.orders().get(page.orders().size() - 1).request();
+            ask(
+                    new OmsCall.GetOpenOrders(session.account(), last),
+                    OmsReply.OpenOrders.class,
+                    next -> onOrders(first, next));
+        } else {
+            askBalances(first, OmsCall.GetBalances.of(session.account()));
+        }
+    }
+
+    private void askBalances(OmsReply.OpenOrders first, OmsCall.GetBalances query) {
+        ask(query, OmsReply.Balances.class, page -> {
+            send(first, List.of(), page.balances(), page.more());
+            if (page.more()) {
+                askBalances(first, query.after(page));
+            } else {
+                delivery.resumeAfter(first.lastReport(), first.streamId());
+            }
+        });
+    }
+
+    private void send(
+            OmsReply.OpenOrders first, List<OmsReply.Order> orders, List<OmsReply.Balance> balances, boolean more) {
+        port.send(new TraderMessage.Snapshot(
+                first.lastRequest(), first.lastReport(), first.streamId(), orders, balances, more));
+    }
+
+    private <R extends OmsReply> void ask(OmsCall.Query query, Class<R> expected, Consumer<R> then) {
+        delivery.whenDrained(() -> session.call(query, reply -> {
+            if (expected.isInstance(reply)) {
+                then.accept(expected.cast(reply));
+            } else {
+                session.close(CloseCause.UNAVAILABLE, "cannot take a snapshot: " + reply);
+            }
+        }));
+    }
+}

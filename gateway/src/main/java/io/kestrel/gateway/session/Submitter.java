@@ -1,0 +1,185 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.GroupLink;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.Writer;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps each batch until it is applied. A new
+ * leader gets the kept batches at once, so traders need not notice a failover.
+ *
+ * <p>While the window is full, each trader's requests wait in a backlog of its own and the backlogs take turns. A
+ * trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
+ */
+final class Submitter implements GroupLink.Listener {
+    private static final int BATCH_BYTES = 64 << 10;
+    private static final int TURN_BYTES = 256;
+    private static final int WINDOW_BYTES = NodeMessage.Submit.WINDOW_BYTES - Writer.MAX_MESSAGE_BYTES - TURN_BYTES;
+    private static final int CONTROL_BYTES = 4 << 20;
+    private static final int PAUSE_BYTES = 4 << 10;
+    private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
+    private static final int RESUMES_PER_CYCLE = 32;
+    private static final int MAX_TOTAL_BYTES = 128 << 20;
+
+    private final GroupLink link;
+    private final int batchLimitBytes;
+    private final Writer batch = new Writer();
+    private final ArrayDeque<NodeMessage.Submit> unconfirmed = new ArrayDeque<>();
+    private final Backlog control = new Backlog();
+    private final ArrayDeque<Lane> turns = new ArrayDeque<>();
+    private final ArrayDeque<Lane> drained = new ArrayDeque<>();
+    private int unconfirmedBytes;
+    private int backlogBytes;
+
+    Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes) {
+        this.link = new GroupLink(platform, members, key, this);
+        this.batchLimitBytes = Math.min(BATCH_BYTES, logSegmentBytes / 4);
+    }
+
+    /** Where logins, disconnects and leases are appended. They go ahead of every backlog. */
+    Writer control() {
+        return control.tail();
+    }
+
+    boolean hasRoomForControl() {
+        return control.bytes() < CONTROL_BYTES;
+    }
+
+    boolean hasLeader() {
+        return link.hasLeader();
+    }
+
+    String describe() {
+        return link.describe();
+    }
+
+    Lane lane(long session, TraderPort port) {
+        return new Lane(session, port);
+    }
+
+    void poll(long nowNs) {
+        link.poll(nowNs);
+        while (control.bytes() > 0 && hasRoom()) {
+            control.moveTo(batch, TURN_BYTES);
+            sendIfFull();
+        }
+        while (!turns.isEmpty() && hasRoom()) {
+            turns.remove().takeTurn();
+        }
+        if (batch.length() > 0) {
+            send();
+        }
+        for (int i = 0; i < RESUMES_PER_CYCLE && backlogBytes < RESUME_BELOW_TOTAL_BYTES && !drained.isEmpty(); i++) {
+            drained.remove().resume();
+        }
+    }
+
+    @Override
+    public void onLeaderChange() {
+        unconfirmed.forEach(link::send);
+    }
+
+    @Override
+    public void onMessage(NodeMessage message) {
+        if (message instanceof NodeMessage.Rejected rejected) {
+            throw new IllegalStateException("order management rejects this gateway's batches: " + rejected.cause());
+        }
+        if (message instanceof NodeMessage.Submitted submitted) {
+            NodeMessage.Submit oldest = unconfirmed.poll();
+            int bytes = oldest == null ? 0 : oldest.batch().capacity();
+            if (bytes != submitted.bytes()) {
+                throw new IllegalStateException("a batch of " + bytes + " bytes was confirmed as " + submitted.bytes());
+            }
+            unconfirmedBytes -= bytes;
+        }
+    }
+
+    private boolean hasRoom() {
+        return unconfirmedBytes + batch.length() < WINDOW_BYTES;
+    }
+
+    private void sendIfFull() {
+        if (batch.length() >= batchLimitBytes) {
+            send();
+        }
+    }
+
+    private void send() {
+        NodeMessage.Submit submit = new NodeMessage.Submit(Writer.copyOf(batch.view()));
+        unconfirmed.add(submit);
+        unconfirmedBytes += batch.length();
+        batch.clear();
+        link.send(submit);
+    }
+
+    /** One session's way in. */
+    final class Lane {
+        private final long session;
+        private final TraderPort port;
+        private final Backlog backlog = new Backlog();
+        private boolean paused;
+        private boolean awaitsResume;
+        private boolean closed;
+
+        private Lane(long session, TraderPort port) {
+            this.session = session;
+            this.port = port;
+        }
+
+        /** Returns false if paused traders have had more read from them than a gateway will hold. */
+        boolean submit(Request request) {
+            if (turns.isEmpty() && hasRoom()) {
+                Submission.request(batch, session, request);
+                sendIfFull();
+                return true;
+            }
+            if (paused && backlogBytes > MAX_TOTAL_BYTES) {
+                return false;
+            }
+            int before = backlog.bytes();
+            if (before == 0) {
+                turns.add(this);
+            }
+            Submission.request(backlog.tail(), session, request);
+            backlogBytes += backlog.bytes() - before;
+            if (!paused && backlog.bytes() > PAUSE_BYTES) {
+                paused = true;
+                port.pauseReads(true);
+            }
+            return true;
+        }
+
+        /** Drops what has not gone yet. The trader has no answer to it, and so sends it again. */
+        void close() {
+            closed = true;
+            backlogBytes -= backlog.bytes();
+            backlog.clear();
+        }
+
+        private void takeTurn() {
+            backlogBytes -= backlog.moveTo(batch, TURN_BYTES);
+            sendIfFull();
+            if (backlog.bytes() > 0) {
+                turns.add(this);
+            } else if (paused && !awaitsResume) {
+                awaitsResume = true;
+                drained.add(this);
+            }
+        }
+
+        private void resume() {
+            awaitsResume = false;
+            if (!closed && backlog.bytes() == 0) {
+                paused = false;
+                port.pauseReads(false);
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.TraderMessage;
+
+/** What a session needs of a wire format. No call may close the session or call it back. */
+public interface TraderPort {
+    /**
+     * Sends a report.
+     *
+     * @param streamId the trader now has all of its reports through this ID
+     * @param report one encoded {@link Report}, valid only during this call
+     */
+    void sendReport(long streamId, Reader report);
+
+    /** Sends a logon's answer, a notice of lost reports or a part of a snapshot. */
+    void send(TraderMessage message);
+
+    /** Tells the trader why, and closes the connection. It is the last call. */
+    void close(TraderMessage.Closed closed);
+
+    /** Bytes that are on their way to the trader. */
+    long queuedBytes();
+
+    /** A paused port may still deliver what it has read. */
+    void pauseReads(boolean paused);
+}
