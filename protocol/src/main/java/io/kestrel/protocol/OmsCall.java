@@ -61,7 +61,7 @@ public sealed interface OmsCall {
 
     /** Answered with {@link OmsReply.Totals}. Start with zeros, and go on with that reply's {@code next}. */
     @Tag(21)
-    record GetTotals(int account, long afterRequest) implements Query {}
+    record GetTotals(int section, int row) implements Query {}
 
     /** Answered with {@link OmsReply.Revocations}. {@code skip} is how many the caller has already. */
     @Tag(22)

@@ -15,7 +15,12 @@ public sealed interface OmsReply {
     @Tag(2)
     record Failed(String cause) implements OmsReply {}
 
-    /** The group's settings, and the accounts that are placed in it. */
+    /**
+     * The group's settings, and the accounts that are placed in it.
+     *
+     * @param skippedItems malformed items of gateways' batches
+     * @param strayResults results and receipts that contradict this group's orders; anything but zero is an alarm
+     */
     @Tag(3)
     record Venue(
             int group,
@@ -29,7 +34,8 @@ public sealed interface OmsReply {
             long openOrders,
             long awaitingReceipt,
             long lastReportId,
-            long skippedItems)
+            long skippedItems,
+            long strayResults)
             implements OmsReply {}
 
     @Tag(4)
@@ -97,9 +103,9 @@ public sealed interface OmsReply {
     @Tag(9)
     record Revocations(List<Identity> keys, boolean more) implements OmsReply {}
 
-    /** Entries are numbered from 1. Those before {@code firstHeld} have been dropped. */
+    /** Entries are numbered from 1, and none is ever dropped. */
     @Tag(10)
-    record AuditTrail(long firstHeld, List<AuditEntry> entries, boolean more) implements OmsReply {}
+    record AuditTrail(List<AuditEntry> entries, boolean more) implements OmsReply {}
 
     /** Who did what. {@code error} is empty unless the change failed. */
     record AuditEntry(long number, long timeMs, Identity by, String action, String error) {}

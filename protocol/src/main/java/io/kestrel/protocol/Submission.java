@@ -3,7 +3,7 @@ package io.kestrel.protocol;
 /**
  * One item of a {@link NodeMessage.Submit} batch. The static methods append an item, with its length byte, to a batch;
  * an instance reads them. Submitting an item again is harmless, so after a change of leader a gateway sends every
- * unconfirmed batch again, in order, each behind a {@link #replay} item.
+ * unconfirmed batch again, in order.
  */
 @SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
 public final class Submission {
@@ -25,8 +25,7 @@ public final class Submission {
         REQUEST,
         LOGIN,
         DISCONNECT,
-        LEASE,
-        REPLAY
+        LEASE
     }
 
     private static final Kind[] KINDS = Kind.values();
@@ -77,11 +76,6 @@ public final class Submission {
         batch.endMessage();
     }
 
-    /** Says that the rest of the batch may have been applied already, so {@link Outcome#TOO_OLD} is not reported. */
-    public static void replay(Writer batch) {
-        begin(batch, Kind.REPLAY).endMessage();
-    }
-
     /** Requests are nearly all of the traffic, so the other kinds share the session number that is never given. */
     private static Writer begin(Writer batch, Kind kind) {
         return batch.beginMessage().varint(0).u8(kind.ordinal());
@@ -105,7 +99,6 @@ public final class Submission {
                 token = in.varint();
             }
             case LEASE -> gateway = in.varint();
-            case REPLAY -> {}
         }
         return this;
     }

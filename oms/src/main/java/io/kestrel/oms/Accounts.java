@@ -1,0 +1,149 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The accounts that are placed in this group. One gets a slot when it is first used, so adding millions costs nothing.
+ * What every request needs is packed apart from the rest, to fit a cache line.
+ */
+final class Accounts {
+    static final int MAX_RANGES = 10_000;
+
+    // Fields for get and set.
+    /** The live session's number, or zero. */
+    static final int SESSION = 0;
+
+    static final int LAST_REQUEST = 1;
+    static final int LAST_REPORT = 2;
+    private static final int FLAGS = 3;
+    static final int CASH_HOLDING = 4;
+    static final int WINDOW = 5;
+    static final int NEWEST_ORDER = 6;
+    static final int OPEN_ORDERS = 7;
+    private static final int HOT_FIELDS = 8;
+
+    // Fields for detail and setDetail.
+    static final int ID = 0;
+    static final int OLDEST_ORDER = 1;
+    static final int NEWEST_HOLDING = 2;
+    static final int LOGINS = 3;
+    static final int TOKEN = 4;
+    static final int OUSTED_TOKEN = 5;
+    static final int KEY_SERIAL = 6;
+    static final int GATEWAY = 7;
+    static final int RATE_LIMIT = 8;
+    static final int ORDER_LIMIT = 9;
+    static final int RATE_SECOND = 10;
+    static final int RATE_COUNT = 11;
+    private static final int DETAIL_FIELDS = 12;
+
+    private static final int RANGE_WORDS = 3;
+
+    // Flags.
+    static final int STOPPED = 1;
+    static final int OWN_LIMITS = 2;
+    static final int ECHO = 4;
+    static final int CANCEL_ON_DISCONNECT = 8;
+
+    private final LongArray slots;
+    private final Pool hot;
+    private final Pool details;
+    /** For each range, its first account, its last and its stride. */
+    private final LongArray ranges;
+
+    Accounts(Memory memory) {
+        slots = memory.array(1);
+        hot = new Pool(memory, HOT_FIELDS);
+        details = new Pool(memory, DETAIL_FIELDS);
+        ranges = memory.array(0);
+    }
+
+    List<AccountRange> ranges() {
+        return IntStream.range(0, ranges.length() / RANGE_WORDS)
+                .mapToObj(this::range)
+                .toList();
+    }
+
+    private AccountRange range(int index) {
+        int at = index * RANGE_WORDS;
+        return new AccountRange((int) ranges.get(at), (int) ranges.get(at + 1), (int) ranges.get(at + 2));
+    }
+
+    void place(AccountRange range) {
+        int at = ranges.length();
+        ranges.grow(at + RANGE_WORDS);
+        ranges.set(at, range.first());
+        ranges.set(at + 1, range.last());
+        ranges.set(at + 2, range.stride());
+    }
+
+    boolean isPlaced(int account) {
+        if (slot(account) != Pool.NONE) {
+            return true;
+        }
+        for (int at = 0; at < ranges.length() / RANGE_WORDS; at++) {
+            if (range(at).contains(account)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** {@link Pool#NONE}, whose fields read as zero, unless the account is this group's and has been used. */
+    int slot(int account) {
+        return account >= 0 && account < slots.length() ? (int) slots.get(account) : Pool.NONE;
+    }
+
+    /** The slot of a placed account. */
+    int open(int account) {
+        int slot = slot(account);
+        if (slot == Pool.NONE) {
+            slot = hot.allocate();
+            details.set(details.allocate(), ID, account);
+            slots.grow(account + 1);
+            slots.set(account, slot);
+        }
+        return slot;
+    }
+
+    int highestUsedAccount() {
+        return slots.length() - 1;
+    }
+
+    int lastSlot() {
+        return hot.size();
+    }
+
+    long get(int slot, int field) {
+        return hot.get(slot, field);
+    }
+
+    void set(int slot, int field, long value) {
+        hot.set(slot, field, value);
+    }
+
+    long add(int slot, int field, long amount) {
+        return hot.add(slot, field, amount);
+    }
+
+    long detail(int slot, int field) {
+        return details.get(slot, field);
+    }
+
+    void setDetail(int slot, int field, long value) {
+        details.set(slot, field, value);
+    }
+
+    boolean has(int slot, int flag) {
+        return (hot.get(slot, FLAGS) & flag) != 0;
+    }
+
+    void setFlag(int slot, int flag, boolean on) {
+        hot.set(slot, FLAGS, (hot.get(slot, FLAGS) & ~flag) | (on ? flag : 0));
+    }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsChange.AddAccounts;
+import io.kestrel.protocol.OmsChange.ListInstruments;
+import io.kestrel.protocol.OmsChange.Revoke;
+import io.kestrel.protocol.OmsChange.SetLimits;
+import io.kestrel.protocol.OmsChange.SetRules;
+import io.kestrel.protocol.OmsChange.SetSupplyCap;
+import io.kestrel.protocol.OmsChange.SetTrading;
+import io.kestrel.protocol.OmsChange.StopAccount;
+import io.kestrel.protocol.OmsChange.Transfer;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * One line that says what a change asked for. It is replicated state, so it is spelled out here: a record's own
+ * {@code toString} may differ between Java versions.
+ */
+final class AuditText {
+    private static final int MAX_CHARS = 400;
+    private static final int ITEMS_SHOWN = 3;
+
+    private AuditText() {}
+
+    static String of(OmsChange change) {
+        StringBuilder line = new StringBuilder();
+        describe(change)
+                .codePoints()
+                .limit(MAX_CHARS)
+                .forEach(c -> line.appendCodePoint(Character.isISOControl(c) ? '?' : c));
+        return line.toString();
+    }
+
+    static String of(Instrument instrument) {
+        return instrument.id() + " " + instrument.symbol() + " (tick " + instrument.tick() + ", lot " + instrument.lot()
+                + ", matching group " + instrument.matchingGroup() + ")";
+    }
+
+    private static String describe(OmsChange change) {
+        if (change instanceof Transfer transfer) {
+            return "transfer " + transfer.key() + ": " + firstOf(transfer.movements(), Treasury::describe);
+        } else if (change instanceof SetSupplyCap supply) {
+            return "set the supply cap to " + supply.cap();
+        } else if (change instanceof ListInstruments list) {
+            return "list " + firstOf(list.instruments(), AuditText::of);
+        } else if (change instanceof AddAccounts add) {
+            AccountRange range = add.accounts();
+            return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();
+        } else if (change instanceof SetTrading trading) {
+            return "set " + (trading.instrument() == 0 ? "the venue" : "instrument " + trading.instrument()) + " to "
+                    + label(trading.state());
+        } else if (change instanceof StopAccount stop) {
+            return (stop.stopped() ? "stop" : "resume") + " account " + stop.account()
+                    + (stop.cancelOrders() ? " and cancel its orders" : "");
+        } else if (change instanceof SetLimits limits) {
+            return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
+                    + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";
+        } else if (change instanceof Revoke revoke) {
+            return "revoke " + label(revoke.key().scope()) + " key "
+                    + revoke.key().serial() + " of " + revoke.key().subject();
+        }
+        return "set the rules to version " + ((SetRules) change).version();
+    }
+
+    private static <T> String firstOf(List<T> items, Function<T, String> describe) {
+        String shown = items.stream().limit(ITEMS_SHOWN).map(describe).collect(Collectors.joining(", "));
+        return items.size() > ITEMS_SHOWN ? shown + " and " + (items.size() - ITEMS_SHOWN) + " more" : shown;
+    }
+
+    private static String label(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,56 @@
+package io.kestrel.oms;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Who may make which call, and the limits that keep a call out of the log. None depends on the state. */
+final class CallRules {
+    private static final Set<Scope> READERS = EnumSet.of(Scope.READ, Scope.ADMIN, Scope.NODE);
+
+    private CallRules() {}
+
+    /** Why the call is refused, or empty. */
+    static String objection(Identity caller, boolean query, OmsCall call) {
+        if (call instanceof OmsCall.Query != query) {
+            return call.getClass().getSimpleName()
+                    + (query ? " is a command, not a query" : " is a query, not a command");
+        }
+        if (query) {
+            return READERS.contains(caller.scope()) ? "" : "a query needs a read or admin key";
+        }
+        if (call instanceof OmsCall.Admin admin) {
+            if (caller.scope() != Scope.ADMIN) {
+                return "a change needs an admin key";
+            }
+            return caller.equals(admin.by()) ? objection(admin.change()) : "a change must name the key that sends it";
+        }
+        if (caller.scope() != Scope.NODE) {
+            return call.getClass().getSimpleName() + " needs a node's key";
+        }
+        if (call instanceof OmsCall.SetPressure set
+                && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {
+            return "there is no matching group " + set.matchingGroup();
+        }
+        return "";
+    }
+
+    private static String objection(OmsChange change) {
+        if (change instanceof OmsChange.SetRules rules && rules.version() > OmsMachine.RULES_VERSION) {
+            return "this node knows the rules only up to version " + OmsMachine.RULES_VERSION;
+        }
+        int items = 0;
+        if (change instanceof OmsChange.Transfer transfer) {
+            items = transfer.movements().size();
+        } else if (change instanceof OmsChange.ListInstruments list) {
+            items = list.instruments().size();
+        }
+        return items > OmsChange.MAX_ITEMS
+                ? "a change has " + items + " items, and the limit is " + OmsChange.MAX_ITEMS
+                : "";
+    }
+}

@@ -1,0 +1,111 @@
+package io.kestrel.oms;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Streams;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
+import io.kestrel.stream.Outbox;
+import io.kestrel.stream.Outboxes;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Writes requests to the matching groups' orders streams, and answers them when their receipts come back. */
+final class MatchingLink {
+    private final int omsGroup;
+    private final OmsState state;
+    private final Outboxes outboxes;
+    private final Reporter reporter;
+    private final @Nullable Outbox[] orders = new Outbox[Instrument.MAX_MATCHING_GROUP + 1];
+    /** By matching group, the last sequence of the receipts applied, whichever group they were for. */
+    private final LongArray receiptedThrough;
+
+    private final Request cancelAll = new Request();
+    private final Reader messages = new Reader();
+    private final Reader message = new Reader();
+
+    MatchingLink(int omsGroup, OmsState state, Outboxes outboxes, Reporter reporter) {
+        this.omsGroup = omsGroup;
+        this.state = state;
+        this.outboxes = outboxes;
+        this.reporter = reporter;
+        receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        cancelAll.action = Action.CANCEL_ALL;
+    }
+
+    /** Makes sure that there is an orders stream for each matching group that has an instrument. */
+    void openStreams() {
+        for (int group : state.venue.matchingGroups()) {
+            orders[group] = outboxes.named(Streams.orders(omsGroup, group));
+        }
+    }
+
+    void send(Request request, boolean echo) {
+        int group = state.venue.matchingGroup(request.instrument);
+        Outbox outbox = requireNonNull(orders[group]);
+        request.write(outbox.begin());
+        outbox.end();
+        state.sent.add(group, request, echo);
+    }
+
+    /**
+     * Cancels all of an account's orders, those still on their way too, whatever the venue's state. The requests have
+     * number 0, which no trader can use, and get no answer.
+     */
+    void cancelOrders(int slot) {
+        cancelAll.account = (int) state.accounts.detail(slot, Accounts.ID);
+        IntHashSet instruments = new IntHashSet();
+        for (int order = state.orders.oldest(slot); order != Pool.NONE; order = state.orders.newer(order)) {
+            cancelAll.instrument = state.orders.instrument(order);
+            if (instruments.add(cancelAll.instrument)) {
+                send(cancelAll, false);
+            }
+        }
+    }
+
+    long receiptedThrough(int group) {
+        return receiptedThrough.get(group);
+    }
+
+    long awaitingReceipt() {
+        long waiting = 0;
+        for (int group = 1; group <= Instrument.MAX_MATCHING_GROUP; group++) {
+            waiting += state.sent.waiting(group);
+        }
+        return waiting;
+    }
+
+    void onReceipts(int group, Block block) {
+        messages.wrap(block.messages());
+        while (messages.nextMessage(message)) {
+            Receipt receipt = Receipt.CODEC.read(message);
+            receiptedThrough.set(group, receipt.firstSequence() + receipt.count() - 1);
+            if (receipt.omsGroup() == omsGroup) {
+                answer(group, receipt);
+            }
+        }
+    }
+
+    private void answer(int group, Receipt receipt) {
+        SentRequests sent = state.sent;
+        if (receipt.count() > sent.waiting(group)) {
+            state.venue.count(Venue.STRAY_RESULTS);
+            return;
+        }
+        for (int at = 0; at < receipt.count(); at++) {
+            long sequence = receipt.firstSequence() + at;
+            int entry = sent.answerNext(group, sequence);
+            if (sent.number(entry) != 0) {
+                int slot = state.accounts.slot(sent.account(entry));
+                state.windows.answer(slot, sent.number(entry), ResendWindows.accepted(group, sequence));
+                reporter.accepted(slot, entry, group, sequence);
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.oms;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Streams;
+import io.kestrel.replication.Image;
+import io.kestrel.stream.Machine;
+import io.kestrel.stream.Outboxes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.agrona.DirectBuffer;
+
+/**
+ * One order-management group: its accounts' sessions, funds and open orders.
+ *
+ * <p>A request comes in through {@link Intake} and {@link RequestDesk}, which freezes its funds. {@link MatchingLink}
+ * sends it on, and answers it when the receipt is back. {@link Settlement} applies its results.
+ */
+public final class OmsMachine implements Machine {
+    /** The newest version of the rules that this program knows. */
+    public static final int RULES_VERSION = 1;
+
+    private static final String RESULTS = "results-";
+    private static final String RECEIPTS = "receipts-";
+    private static final Pattern INPUT = Pattern.compile("(results|receipts)-[1-9][0-9]{0,2}");
+
+    private final OmsState state = new OmsState();
+    private final MatchingLink matching;
+    private final Leases leases;
+    private final Intake intake;
+    private final Settlement settlement;
+    private final Administration administration;
+    private final Queries queries;
+
+    public OmsMachine(int group, Outboxes outboxes) {
+        Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
+        matching = new MatchingLink(group, state, outboxes, reporter);
+        Sessions sessions = new Sessions(state, matching, reporter);
+        Treasury treasury = new Treasury(state);
+        leases = sessions.leases();
+        intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
+        settlement = new Settlement(state, matching, reporter, outboxes.named(Streams.trades(group)));
+        administration = new Administration(state, treasury, sessions, matching);
+        queries = new Queries(group, state, matching, reporter, treasury);
+    }
+
+    /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */
+    public List<Integer> matchingGroups() {
+        return state.venue.matchingGroups();
+    }
+
+    /** The level last set for a matching group, or for this group's own streams if that is 0. */
+    public Pressure pressure(int matchingGroup) {
+        return state.venue.pressure(matchingGroup);
+    }
+
+    /** Whether a gateway holds a lease, which can run out only if an {@link OmsCall.Tick} comes now and then. */
+    public boolean needsTicks() {
+        return leases.count() > 0;
+    }
+
+    /** How many requests have gone to a matching group that it has not yet acknowledged. */
+    public long awaitingReceipt(int matchingGroup) {
+        return state.sent.waiting(matchingGroup);
+    }
+
+    public long openOrders() {
+        return state.orders.count();
+    }
+
+    public boolean isRevoked(Identity key) {
+        return state.revocations.contains(key);
+    }
+
+    /** The revoked keys, oldest first, less the first {@code skip}. */
+    public List<Identity> revocations(int skip) {
+        return state.revocations.keys().slice(skip, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public boolean receives(String stream) {
+        return INPUT.matcher(stream).matches() && Streams.source(stream) <= Instrument.MAX_MATCHING_GROUP;
+    }
+
+    @Override
+    public boolean onBlock(String stream, Block block, long timeMs) {
+        if (stream.startsWith(RESULTS)) {
+            return settlement.onResults(matchingGroup(stream, RESULTS), block);
+        }
+        matching.onReceipts(matchingGroup(stream, RECEIPTS), block);
+        return true;
+    }
+
+    private static int matchingGroup(String stream, String prefix) {
+        return Integer.parseInt(stream, prefix.length(), stream.length(), 10);
+    }
+
+    @Override
+    public void onSubmit(DirectBuffer batch, long timeMs) {
+        leases.onTime(timeMs);
+        intake.onBatch(batch, timeMs);
+    }
+
+    @Override
+    public String vet(Identity caller, boolean query, DirectBuffer body) {
+        OmsCall call = OmsCall.CODEC.decode(body);
+        return isRevoked(caller) ? "this key is revoked" : CallRules.objection(caller, query, call);
+    }
+
+    @Override
+    public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
+        OmsCall call = OmsCall.CODEC.decode(body);
+        leases.onTime(timeMs);
+        OmsReply reply = new OmsReply.Done(false);
+        if (call instanceof OmsCall.Admin admin) {
+            reply = administration.onChange(admin, timeMs);
+            checkRules();
+        } else if (call instanceof OmsCall.SetPressure pressure) {
+            state.venue.setPressure(pressure.matchingGroup(), pressure.level());
+        }
+        return OmsReply.CODEC.encode(reply);
+    }
+
+    @Override
+    public DirectBuffer onQuery(DirectBuffer body) {
+        return OmsReply.CODEC.encode(queries.answer((OmsCall.Query) OmsCall.CODEC.decode(body)));
+    }
+
+    @Override
+    public long digest() {
+        return state.memory.digest();
+    }
+
+    @Override
+    public Image image() {
+        return state.memory.image();
+    }
+
+    @Override
+    public void restore(InputStream image) throws IOException {
+        state.memory.restore(image);
+        checkRules();
+        matching.openStreams();
+    }
+
+    /** A newer leader may start rules that this replica lacks. Going on under the old ones would diverge. */
+    private void checkRules() {
+        if (state.venue.rulesVersion() > RULES_VERSION) {
+            throw new IllegalStateException("the log uses version " + state.venue.rulesVersion()
+                    + " of the order rules, but this program knows only " + RULES_VERSION + "; upgrade this node");
+        }
+    }
+}

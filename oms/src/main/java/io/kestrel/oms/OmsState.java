@@ -1,0 +1,21 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.OmsReply.AuditEntry;
+import io.kestrel.state.Memory;
+
+/** The tables that several parts of the machine share. */
+final class OmsState {
+    /** Raise it whenever an array is added, moved or given another meaning. */
+    private static final int LAYOUT_VERSION = 1;
+
+    final Memory memory = new Memory(LAYOUT_VERSION);
+    final Venue venue = new Venue(memory);
+    final Accounts accounts = new Accounts(memory);
+    final Holdings holdings = new Holdings(memory, accounts);
+    final OpenOrders orders = new OpenOrders(memory, accounts);
+    final ResendWindows windows = new ResendWindows(memory, accounts);
+    final SentRequests sent = new SentRequests(memory);
+    final Revocations revocations = new Revocations(memory);
+    final RecordList<AuditEntry> auditTrail = new RecordList<>(memory, AuditEntry.class);
+    final Limits limits = new Limits(accounts, venue);
+}

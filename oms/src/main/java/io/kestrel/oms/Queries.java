@@ -1,0 +1,200 @@
+package io.kestrel.oms;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsReply.Balance;
+import io.kestrel.protocol.OmsReply.Listing;
+import io.kestrel.protocol.OmsReply.Order;
+import io.kestrel.protocol.OmsReply.Stage;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.state.Pool;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Answers queries. They run on the thread that takes orders, so each page is a bounded piece of work. */
+final class Queries {
+    static final int PAGE_ITEMS = 1_000;
+    private static final int TEXT_PAGE_ITEMS = 200;
+    /** How many account numbers a page of balances looks at, used or not. */
+    private static final int PAGE_ACCOUNTS = 100_000;
+
+    private final int group;
+    private final OmsState state;
+    private final MatchingLink matching;
+    private final Reporter reporter;
+    private final TotalsScan totals;
+
+    Queries(int group, OmsState state, MatchingLink matching, Reporter reporter, Treasury treasury) {
+        this.group = group;
+        this.state = state;
+        this.matching = matching;
+        this.reporter = reporter;
+        totals = new TotalsScan(state, treasury);
+    }
+
+    OmsReply answer(OmsCall.Query query) {
+        if (query instanceof OmsCall.GetInstruments get) {
+            return instruments(get.afterId());
+        } else if (query instanceof OmsCall.GetBalances get) {
+            boolean stranger = get.account() == get.lastAccount()
+                    && get.afterAsset() < 0
+                    && !state.accounts.isPlaced(get.account());
+            return stranger ? unknown(get.account()) : balances(get);
+        } else if (query instanceof OmsCall.GetOpenOrders get) {
+            return state.accounts.isPlaced(get.account()) ? openOrders(get) : unknown(get.account());
+        } else if (query instanceof OmsCall.GetOrder get) {
+            return state.accounts.isPlaced(get.account()) ? orderState(get) : unknown(get.account());
+        } else if (query instanceof OmsCall.GetTotals get) {
+            return totals.page(get);
+        } else if (query instanceof OmsCall.GetAccounts get) {
+            return accounts(get.afterAccount());
+        } else if (query instanceof OmsCall.GetRevocations get) {
+            RecordList<Identity> keys = state.revocations.keys();
+            return new OmsReply.Revocations(
+                    keys.slice(get.skip(), TEXT_PAGE_ITEMS), Math.max(get.skip(), 0) < keys.size() - TEXT_PAGE_ITEMS);
+        } else if (query instanceof OmsCall.GetAuditTrail get) {
+            return new OmsReply.AuditTrail(
+                    state.auditTrail.slice(get.afterNumber(), TEXT_PAGE_ITEMS),
+                    Math.max(get.afterNumber(), 0) < state.auditTrail.size() - TEXT_PAGE_ITEMS);
+        }
+        return venue();
+    }
+
+    private OmsReply unknown(int account) {
+        return new OmsReply.Failed("account " + account + " is not in order-management group " + group);
+    }
+
+    private OmsReply venue() {
+        Venue venue = state.venue;
+        return new OmsReply.Venue(
+                group,
+                venue.rulesVersion(),
+                venue.get(Venue.SUPPLY_CAP),
+                venue.state(0),
+                state.accounts.ranges(),
+                venue.instrumentCount(),
+                (int) venue.get(Venue.RATE_LIMIT),
+                (int) venue.get(Venue.ORDER_LIMIT),
+                state.orders.count(),
+                matching.awaitingReceipt(),
+                reporter.lastId(),
+                venue.get(Venue.SKIPPED_ITEMS),
+                venue.get(Venue.STRAY_RESULTS));
+    }
+
+    private OmsReply instruments(int afterId) {
+        Venue venue = state.venue;
+        List<Listing> page = new ArrayList<>();
+        int id = Math.max(afterId, 0);
+        while (id < venue.highestInstrument() && page.size() < PAGE_ITEMS) {
+            int matchingGroup = venue.matchingGroup(++id);
+            if (matchingGroup != 0) {
+                page.add(new Listing(venue.instrument(id), venue.state(id), venue.effectivePressure(matchingGroup)));
+            }
+        }
+        return new OmsReply.Instruments(page, id < venue.highestInstrument());
+    }
+
+    /** The accounts that have had a login, a transfer or a setting of their own. */
+    private OmsReply accounts(int afterAccount) {
+        Accounts accounts = state.accounts;
+        List<OmsReply.Account> page = new ArrayList<>();
+        int account = Math.max(afterAccount, 0);
+        while (account < accounts.highestUsedAccount() && page.size() < PAGE_ITEMS) {
+            int slot = accounts.slot(++account);
+            if (slot != Pool.NONE) {
+                page.add(new OmsReply.Account(
+                        account,
+                        accounts.get(slot, Accounts.LAST_REQUEST),
+                        accounts.get(slot, Accounts.LAST_REPORT),
+                        (int) accounts.get(slot, Accounts.OPEN_ORDERS),
+                        accounts.has(slot, Accounts.STOPPED),
+                        state.limits.ordersPerSecond(slot),
+                        state.limits.openOrders(slot)));
+            }
+        }
+        return new OmsReply.Accounts(page, account < accounts.highestUsedAccount());
+    }
+
+    private OmsReply balances(OmsCall.GetBalances get) {
+        List<Balance> page = new ArrayList<>();
+        int first = Math.max(get.account(), 0);
+        int last = Math.min(get.lastAccount(), state.accounts.highestUsedAccount());
+        for (int account = first; account <= last; account++) {
+            if (account - first == PAGE_ACCOUNTS) {
+                return new OmsReply.Balances(page, true, account, -1);
+            }
+            int afterAsset = account == first ? get.afterAsset() : -1;
+            for (Balance balance : balancesOf(account, afterAsset)) {
+                if (page.size() == PAGE_ITEMS) {
+                    return new OmsReply.Balances(page, true, account, balance.asset() - 1);
+                }
+                page.add(balance);
+            }
+        }
+        return new OmsReply.Balances(page, false, 0, 0);
+    }
+
+    private List<Balance> balancesOf(int account, int afterAsset) {
+        Holdings holdings = state.holdings;
+        List<Balance> balances = new ArrayList<>();
+        for (int at = holdings.newest(state.accounts.slot(account)); at != Pool.NONE; at = holdings.older(at)) {
+            if (holdings.asset(at) > afterAsset) {
+                balances.add(new Balance(account, holdings.asset(at), holdings.available(at), holdings.frozen(at)));
+            }
+        }
+        balances.sort(Comparator.comparingInt(Balance::asset));
+        return balances;
+    }
+
+    private OmsReply openOrders(OmsCall.GetOpenOrders get) {
+        int slot = state.accounts.slot(get.account());
+        List<Order> page = new ArrayList<>();
+        int order = state.orders.firstAfter(slot, get.afterRequest());
+        for (; order != Pool.NONE && page.size() < PAGE_ITEMS; order = state.orders.newer(order)) {
+            page.add(describe(order));
+        }
+        return new OmsReply.OpenOrders(
+                state.accounts.get(slot, Accounts.LAST_REQUEST),
+                state.accounts.get(slot, Accounts.LAST_REPORT),
+                reporter.lastId(),
+                page,
+                order != Pool.NONE);
+    }
+
+    private OmsReply orderState(OmsCall.GetOrder get) {
+        int slot = state.accounts.slot(get.account());
+        if (get.request() < 1 || get.request() > state.accounts.get(slot, Accounts.LAST_REQUEST)) {
+            return new OmsReply.OrderState(Stage.UNUSED, Outcome.ACCEPTED, 0, 0, List.of());
+        }
+        int order = state.orders.find(slot, get.request());
+        List<Order> found = order == Pool.NONE ? List.of() : List.of(describe(order));
+        Stage stage = found.isEmpty() ? Stage.CLOSED : Stage.OPEN;
+        if (!state.windows.holds(slot, get.request())) {
+            return new OmsReply.OrderState(stage, Outcome.ACCEPTED, 0, 0, found);
+        }
+        long answer = state.windows.answer(slot, get.request());
+        Outcome outcome = ResendWindows.outcome(answer);
+        if (answer == ResendWindows.PENDING) {
+            stage = Stage.PENDING;
+        } else if (outcome != Outcome.ACCEPTED) {
+            stage = Stage.REFUSED;
+        }
+        return new OmsReply.OrderState(
+                stage, outcome, ResendWindows.group(answer), ResendWindows.sequence(answer), found);
+    }
+
+    private Order describe(int order) {
+        OpenOrders orders = state.orders;
+        return new Order(
+                orders.request(order),
+                orders.instrument(order),
+                orders.buys(order),
+                orders.price(order),
+                orders.open(order),
+                orders.filled(order),
+                orders.improvement(order));
+    }
+}

@@ -1,0 +1,130 @@
+package io.kestrel.oms;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report.Kind;
+import io.kestrel.protocol.Submission;
+
+/** Logins, which fence each other, and the ends of sessions. An account has at most one live session. */
+final class Sessions {
+    private final Accounts accounts;
+    private final ResendWindows windows;
+    private final Revocations revocations;
+    private final MatchingLink matching;
+    private final Reporter reporter;
+    private final Leases leases;
+
+    Sessions(OmsState state, MatchingLink matching, Reporter reporter) {
+        accounts = state.accounts;
+        windows = state.windows;
+        revocations = state.revocations;
+        this.matching = matching;
+        this.reporter = reporter;
+        leases = new Leases(state.memory, this::onGatewayLost);
+    }
+
+    Leases leases() {
+        return leases;
+    }
+
+    void onLogin(Submission login) {
+        Outcome outcome = judge(login);
+        if (outcome != Outcome.ACCEPTED) {
+            reporter.shutOut(Kind.LOGIN_REFUSED, login.account, login.token, outcome);
+            return;
+        }
+        int slot = accounts.open(login.account);
+        if (!isLive(slot, login.token)) {
+            start(slot, login);
+        }
+        reporter.loggedIn(login.account, slot);
+    }
+
+    private Outcome judge(Submission login) {
+        if (!accounts.isPlaced(login.account)) {
+            return Outcome.UNKNOWN_ACCOUNT;
+        }
+        if (revocations.contains(new Identity(Scope.TRADE, Integer.toString(login.account), login.keySerial))) {
+            return Outcome.REVOKED_KEY;
+        }
+        int slot = accounts.slot(login.account);
+        long logins = accounts.detail(slot, Accounts.LOGINS);
+        if (logins == 0 || isLive(slot, login.token)) {
+            return Outcome.ACCEPTED;
+        }
+        long latest = accounts.detail(slot, Accounts.TOKEN);
+        if (isSameClient(login.token, latest)) {
+            return login.token > latest ? Outcome.ACCEPTED : Outcome.FENCED;
+        }
+        // A gateway may repeat the very login that has since been ousted, with its right to take over.
+        long ousted = accounts.detail(slot, Accounts.OUSTED_TOKEN);
+        boolean stale = ousted != 0 && isSameClient(login.token, ousted) && login.token <= ousted;
+        return (login.options & Submission.TAKE_OVER) != 0 && !stale ? Outcome.ACCEPTED : Outcome.FENCED;
+    }
+
+    private void start(int slot, Submission login) {
+        long session = accounts.detail(slot, Accounts.LOGINS) + 1;
+        long latest = accounts.detail(slot, Accounts.TOKEN);
+        if (!isSameClient(login.token, latest)) {
+            accounts.setDetail(slot, Accounts.OUSTED_TOKEN, latest);
+        }
+        boolean cancels = (login.options & Submission.CANCEL_ON_DISCONNECT) != 0;
+        accounts.set(slot, Accounts.SESSION, session);
+        accounts.setDetail(slot, Accounts.LOGINS, session);
+        accounts.setDetail(slot, Accounts.TOKEN, login.token);
+        accounts.setDetail(slot, Accounts.KEY_SERIAL, login.keySerial);
+        accounts.setDetail(slot, Accounts.GATEWAY, login.gateway);
+        accounts.setFlag(slot, Accounts.ECHO, (login.options & Submission.ECHO) != 0);
+        accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, cancels);
+        windows.open(slot);
+        if (cancels) {
+            leases.grant(login.gateway);
+        }
+    }
+
+    void onDisconnect(int account, long token) {
+        int slot = accounts.slot(account);
+        if (isLive(slot, token)) {
+            end(slot);
+        }
+    }
+
+    void onKeyRevoked(int account, int keySerial) {
+        int slot = accounts.slot(account);
+        if (accounts.get(slot, Accounts.SESSION) != 0 && accounts.detail(slot, Accounts.KEY_SERIAL) == keySerial) {
+            expel(slot, Outcome.REVOKED_KEY);
+        }
+    }
+
+    private void onGatewayLost(long gateway) {
+        for (int slot = 1; slot <= accounts.lastSlot(); slot++) {
+            if (accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT)
+                    && accounts.detail(slot, Accounts.GATEWAY) == gateway) {
+                expel(slot, Outcome.GATEWAY_LOST);
+            }
+        }
+    }
+
+    private void expel(int slot, Outcome cause) {
+        int account = (int) accounts.detail(slot, Accounts.ID);
+        reporter.shutOut(Kind.SESSION_ENDED, account, accounts.detail(slot, Accounts.TOKEN), cause);
+        end(slot);
+    }
+
+    private void end(int slot) {
+        accounts.set(slot, Accounts.SESSION, 0);
+        if (accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT)) {
+            accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, false);
+            matching.cancelOrders(slot);
+        }
+    }
+
+    private boolean isLive(int slot, long token) {
+        return accounts.get(slot, Accounts.SESSION) != 0 && accounts.detail(slot, Accounts.TOKEN) == token;
+    }
+
+    private static boolean isSameClient(long token, long other) {
+        return token >>> Submission.ATTEMPT_BITS == other >>> Submission.ATTEMPT_BITS;
+    }
+}

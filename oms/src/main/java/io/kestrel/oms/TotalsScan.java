@@ -1,0 +1,77 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsReply.AssetTotal;
+import io.kestrel.state.Pool;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Adds up deposits, holdings and orders by asset, each from its own records so that the verifier can compare them. It
+ * reads the three tables in the order that they lie in memory, a slice a page.
+ */
+record TotalsScan(OmsState state, Treasury treasury) {
+    private static final int DEPOSITS = 0;
+    private static final int HOLDINGS = 1;
+    private static final int ORDERS = 2;
+    private static final int PAGE_ROWS = 16_384;
+
+    private static final class Sums {
+        long deposited;
+        long available;
+        long frozen;
+        long needed;
+    }
+
+    OmsReply page(OmsCall.GetTotals at) {
+        if (at.section() < DEPOSITS || at.section() > ORDERS || at.row() < 0) {
+            return new OmsReply.Failed("totals have no page at section " + at.section() + ", row " + at.row());
+        }
+        Int2ObjectHashMap<Sums> byAsset = new Int2ObjectHashMap<>();
+        int section = at.section();
+        int row = at.row();
+        for (int budget = PAGE_ROWS; budget > 0 && section <= ORDERS; budget--) {
+            if (row < rows(section)) {
+                add(section, row++, byAsset);
+            } else {
+                section++;
+                row = 0;
+            }
+        }
+        List<AssetTotal> totals = new ArrayList<>();
+        byAsset.forEachInt((asset, sums) ->
+                totals.add(new AssetTotal(asset, sums.deposited, sums.available, sums.frozen, sums.needed)));
+        totals.sort(Comparator.comparingInt(AssetTotal::asset));
+        return new OmsReply.Totals(
+                state.holdings.version(), totals, section <= ORDERS, new OmsCall.GetTotals(section, row));
+    }
+
+    private int rows(int section) {
+        return switch (section) {
+            case DEPOSITS -> state.venue.highestInstrument() + 1;
+            case HOLDINGS -> state.holdings.count() + 1;
+            default -> state.orders.limit();
+        };
+    }
+
+    private void add(int section, int row, Int2ObjectHashMap<Sums> byAsset) {
+        OpenOrders orders = state.orders;
+        if (section == DEPOSITS && treasury.deposited(row) != 0) {
+            sums(byAsset, row).deposited += treasury.deposited(row);
+        } else if (section == HOLDINGS && row != Pool.NONE) {
+            Sums sums = sums(byAsset, state.holdings.asset(row));
+            sums.available += state.holdings.available(row);
+            sums.frozen += state.holdings.frozen(row);
+        } else if (section == ORDERS && orders.slot(row) != Pool.NONE) {
+            sums(byAsset, orders.buys(row) ? Holdings.CASH : orders.instrument(row)).needed +=
+                    orders.frozenFor(row, orders.open(row));
+        }
+    }
+
+    private static Sums sums(Int2ObjectHashMap<Sums> byAsset, int asset) {
+        return byAsset.computeIfAbsent(asset, unused -> new Sums());
+    }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Table;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The instruments, and the settings and counters that concern the whole group. */
+@SuppressWarnings("EnumOrdinal") // States are stored as they are sent, and ordered from loose to strict.
+final class Venue {
+    static final int SUPPLY_CAP = 0;
+    static final int RULES_VERSION = 1;
+    static final int RATE_LIMIT = 2;
+    static final int ORDER_LIMIT = 3;
+    static final int SKIPPED_ITEMS = 4;
+    static final int STRAY_RESULTS = 5;
+    private static final int FIELDS = 6;
+
+    private static final TradingState[] STATES = TradingState.values();
+    private static final Pressure[] PRESSURES = Pressure.values();
+    private static final int STATE_SHIFT = 8;
+    private static final long BYTE = 0xFF;
+
+    private final LongArray fields;
+    /** By instrument: its index in the definitions (high half), its state and its matching group. 0 is the venue. */
+    private final LongArray listings;
+
+    private final RecordList<Instrument> definitions;
+    private final Table symbols;
+    private final LongArray pressures;
+    private final LongArray instrumentsInGroup;
+
+    Venue(Memory memory) {
+        fields = memory.array(FIELDS);
+        listings = memory.array(1);
+        definitions = new RecordList<>(memory, Instrument.class);
+        symbols = new Table(memory, 0);
+        pressures = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+    }
+
+    long get(int field) {
+        return fields.get(field);
+    }
+
+    void set(int field, long value) {
+        fields.set(field, value);
+    }
+
+    void count(int field) {
+        fields.add(field, 1);
+    }
+
+    /** Every group starts under version 1. */
+    int rulesVersion() {
+        return (int) Math.max(1, get(RULES_VERSION));
+    }
+
+    /** Zero for an instrument that is not listed. */
+    int matchingGroup(int instrument) {
+        return instrument > 0 && instrument < listings.length() ? (int) (listings.get(instrument) & BYTE) : 0;
+    }
+
+    List<Integer> matchingGroups() {
+        return IntStream.rangeClosed(1, Instrument.MAX_MATCHING_GROUP)
+                .filter(group -> instrumentsInGroup.get(group) > 0)
+                .boxed()
+                .toList();
+    }
+
+    Instrument instrument(int id) {
+        return definitions.get((int) (listings.get(id) >>> Integer.SIZE));
+    }
+
+    int instrumentCount() {
+        return definitions.size();
+    }
+
+    int highestInstrument() {
+        return listings.length() - 1;
+    }
+
+    boolean hasSymbol(String symbol) {
+        return Fingerprint.of(symbol).findIn(symbols) != Pool.NONE;
+    }
+
+    void list(Instrument instrument) {
+        listings.grow(instrument.id() + 1);
+        listings.set(instrument.id(), (long) definitions.add(instrument) << Integer.SIZE | instrument.matchingGroup());
+        Fingerprint.of(instrument.symbol()).insertInto(symbols);
+        instrumentsInGroup.add(instrument.matchingGroup(), 1);
+    }
+
+    /** Of a listed instrument, or of the venue for 0. */
+    TradingState state(int instrument) {
+        return STATES[stateCode(instrument)];
+    }
+
+    void setState(int instrument, TradingState state) {
+        listings.set(
+                instrument,
+                (listings.get(instrument) & ~(BYTE << STATE_SHIFT)) | (long) state.ordinal() << STATE_SHIFT);
+    }
+
+    /** The stricter of a listed instrument's state and the venue's. */
+    TradingState effectiveState(int instrument) {
+        return STATES[Math.max(stateCode(instrument), stateCode(0))];
+    }
+
+    private int stateCode(int instrument) {
+        return (int) (listings.get(instrument) >>> STATE_SHIFT & BYTE);
+    }
+
+    Pressure pressure(int matchingGroup) {
+        return PRESSURES[(int) pressures.get(matchingGroup)];
+    }
+
+    void setPressure(int matchingGroup, Pressure level) {
+        pressures.set(matchingGroup, level.ordinal());
+    }
+
+    /** The higher of a matching group's pressure and this group's own. */
+    Pressure effectivePressure(int matchingGroup) {
+        return PRESSURES[(int) Math.max(pressures.get(matchingGroup), pressures.get(0))];
+    }
+}
