@@ -38,7 +38,11 @@ public final class HashIndex {
     }
 
     public static int hash(long key1, long key2) {
-        return (int) mix(mix(key1) + key2);
+        long mixed = mix(mix(key1) + key2);
+        // With even hashes all segments would fill and split together, and the index would swing between full and half
+        // empty. So the low four bits follow about 2^x - 1, which sends some segments twice as many keys as others.
+        int x = (int) (mixed >>> 56);
+        return ((int) mixed & ~15) | (x * (168 * 256 + 88 * x)) >>> 20;
     }
 
     static long mix(long value) {
@@ -57,6 +61,25 @@ public final class HashIndex {
 
     public int record(int slot) {
         return (int) slots.get(slot);
+    }
+
+    /** The record in the first slot with this hash, or {@link Pool#NONE}. */
+    public int firstRecord(int hash) {
+        int slot = first(hash);
+        return slot == END ? Pool.NONE : record(slot);
+    }
+
+    public void replace(int slot, int record) {
+        slots.set(slot, entry(hashOf(slots.get(slot)), record));
+    }
+
+    /** Adds the record unless its hash is present. Returns the record that was there, or {@link Pool#NONE}. */
+    public int addIfAbsent(int hash, int record) {
+        int present = firstRecord(hash);
+        if (present == Pool.NONE) {
+            add(hash, record);
+        }
+        return present;
     }
 
     /**

@@ -38,7 +38,7 @@ public final class Memory {
 
     /** The bytes that the arrays occupy. */
     public long bytes() {
-        return arrays.stream().mapToLong(LongArray::bytes).sum();
+        return arrays.stream().mapToLong(LongArray::touchedBytes).sum();
     }
 
     /** The state as it is now, however it changes while the image is read. One image at a time. */

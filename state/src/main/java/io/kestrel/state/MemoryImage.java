@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Copies arrays while they change. Each is swept from its end down. The first write to a line that the sweep has not
@@ -30,6 +31,7 @@ final class MemoryImage implements Image {
 
     private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
     private final ArrayDeque<Part> unswept = new ArrayDeque<>();
+    private final UnsafeBuffer view = new UnsafeBuffer();
 
     MemoryImage(int layoutVersion, List<LongArray> arrays) {
         ByteBuffer head =
@@ -109,7 +111,8 @@ final class MemoryImage implements Image {
 
         private void writeRun(int first, int count, ByteBuffer out) {
             out.putShort((short) number).putShort((short) count).putInt(first);
-            array.copyTo(first, count, out.asLongBuffer());
+            view.wrap(out);
+            array.copyTo(first, count, view, out.position());
             out.position(out.position() + count * Long.BYTES);
         }
     }
@@ -121,11 +124,12 @@ final class MemoryImage implements Image {
         expect("format version", buffer.getInt(), FORMAT_VERSION);
         expect("layout version", buffer.getInt(), layoutVersion);
         expect("array count", buffer.getInt(), arrays.size());
+        UnsafeBuffer words = new UnsafeBuffer(buffer);
         long missingWords = 0;
         for (LongArray array : arrays) {
             read(in, buffer, Integer.BYTES + Long.BYTES);
             int length = buffer.getInt();
-            array.grow(length);
+            array.growUnzeroed(length);
             expect("array length", length, array.length());
             array.digest = buffer.getLong();
             missingWords += length;
@@ -142,15 +146,15 @@ final class MemoryImage implements Image {
                 throw new IOException("the image has " + count + " words at " + first + " of array " + number
                         + ", which is outside the state");
             }
-            arrays.get(number)
-                    .copyFrom(first, count, read(in, buffer, count * Long.BYTES).asLongBuffer());
+            read(in, buffer, count * Long.BYTES);
+            arrays.get(number).copyFrom(first, count, words);
             missingWords -= count;
         }
     }
 
-    private static ByteBuffer read(DataInputStream in, ByteBuffer buffer, int bytes) throws IOException {
+    private static void read(DataInputStream in, ByteBuffer buffer, int bytes) throws IOException {
         in.readFully(buffer.array(), buffer.arrayOffset(), bytes);
-        return buffer.clear().limit(bytes);
+        buffer.clear().limit(bytes);
     }
 
     private static void expect(String what, int found, int expected) throws IOException {

@@ -54,6 +54,25 @@ public final class Pool {
         return words.add(record * recordWords + field, amount);
     }
 
+    /** A record can also be read as twice as many ints. Ints 0 and 1 are field 0. */
+    public int getInt(int record, int intField) {
+        return words.getInt(2 * record * recordWords + intField);
+    }
+
+    public void setInt(int record, int intField, int value) {
+        words.setInt(2 * record * recordWords + intField, value);
+    }
+
+    /** How many of {@code count} fields are at most {@code key}. The key must be negative, and no field positive. */
+    public int countAtMost(int record, int firstField, int count, long key) {
+        return words.countAtMost(record * recordWords + firstField, count, key);
+    }
+
+    /** The same for ints. */
+    public int countIntsAtMost(int record, int firstIntField, int count, int key) {
+        return words.countIntsAtMost(2 * record * recordWords + firstIntField, count, key);
+    }
+
     /** The records in use. */
     public int size() {
         return (int) head.get(SIZE);

@@ -1,0 +1,116 @@
+package io.kestrel.matching;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Streams;
+import io.kestrel.replication.Image;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.stream.Machine;
+import io.kestrel.stream.Outbox;
+import io.kestrel.stream.Outboxes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
+public final class MatchingMachine implements Machine {
+    private static final int LAYOUT_VERSION = 1;
+
+    private final Memory memory = new Memory(LAYOUT_VERSION);
+    private final LongArray lastSequence = memory.array(1);
+    private final Queues queues = new Queues(memory);
+    private final OrderIndex index = new OrderIndex(memory, queues.orders);
+    private final Batch batch = new Batch(queues, index);
+    private final Reader messages = new Reader();
+    private final Reader message = new Reader();
+    private final int group;
+    private final Outbox receipts;
+    private final Matcher matcher;
+    private final Map<String, Integer> omsGroups = new HashMap<>();
+
+    public MatchingMachine(int group, Outboxes outboxes) {
+        this.group = group;
+        receipts = outboxes.named(Streams.receipts(group));
+        matcher = new Matcher(memory, queues, index, outboxes.named(Streams.results(group)));
+    }
+
+    @Override
+    public boolean receives(String stream) {
+        return omsGroups.containsKey(stream) || stream.matches("orders-[1-9][0-9]{0,8}-" + group);
+    }
+
+    @Override
+    public boolean onBlock(String stream, Block block, long timeMs) {
+        long first = lastSequence.get(0) + 1;
+        long sequence = first;
+        for (messages.wrap(block.messages()); messages.nextMessage(message); sequence++) {
+            addToBatch(sequence);
+            if (batch.size() == Batch.CAPACITY) {
+                matcher.apply(batch);
+            }
+        }
+        if (batch.size() > 0) {
+            matcher.apply(batch);
+        }
+        if (sequence > first) {
+            lastSequence.set(0, sequence - 1);
+            int omsGroup = omsGroups.computeIfAbsent(stream, Streams::source);
+            Receipt.CODEC.write(new Receipt(omsGroup, first, (int) (sequence - first)), receipts.begin());
+            receipts.end();
+        }
+        return true;
+    }
+
+    private void addToBatch(long sequence) {
+        try {
+            batch.add(sequence, message);
+        } catch (MalformedException e) {
+            // It names nobody to answer, and throwing would stop every replica here. It keeps its sequence number.
+        }
+    }
+
+    @Override
+    public String vet(Identity caller, boolean query, DirectBuffer body) {
+        return "a matching group takes no calls; orders and queries go to order management";
+    }
+
+    @Override
+    public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
+        throw new IllegalStateException("a command reached matching, which refuses them all");
+    }
+
+    @Override
+    public DirectBuffer onQuery(DirectBuffer body) {
+        throw new IllegalStateException("a query reached matching, which refuses them all");
+    }
+
+    @Override
+    public long digest() {
+        return memory.digest();
+    }
+
+    @Override
+    public Image image() {
+        return memory.image();
+    }
+
+    @Override
+    public void restore(InputStream image) throws IOException {
+        memory.restore(image);
+    }
+
+    public int restingOrders() {
+        return queues.orders.size();
+    }
+
+    /** The memory that the books, their indexes and their free records occupy. */
+    public long stateBytes() {
+        return memory.bytes();
+    }
+}

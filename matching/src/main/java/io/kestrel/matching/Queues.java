@@ -1,0 +1,203 @@
+package io.kestrel.matching;
+
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+
+/**
+ * Each side's orders in price-time priority, as a B+ tree of orders. There are no price levels: a new order goes after
+ * those with the same key, and an order knows its leaf, so leaving takes no search.
+ */
+final class Queues {
+    static final int NO_LEAF = Pool.NONE;
+
+    /** Below every key, so it leads to a side's first leaf. */
+    static final long FRONT = Long.MIN_VALUE;
+
+    private static final int THIN_LEAF = 5;
+    private static final int MAX_MERGED = 11;
+
+    final Books books;
+    final Orders orders;
+    final Leaves leaves;
+    final Branches branches;
+    final Depth depth;
+
+    private int batch;
+
+    Queues(Memory memory) {
+        books = new Books(memory);
+        orders = new Orders(memory);
+        leaves = new Leaves(memory, orders);
+        branches = new Branches(memory, leaves);
+        depth = new Depth(memory, orders, leaves, branches);
+    }
+
+    /** Leaves that are looked up from now on may be given to {@link #add}, until the next batch. */
+    void beginBatch(int number) {
+        batch = number;
+    }
+
+    /** The leaf in which a new order with this key belongs, or none if the side is empty. */
+    int leafFor(int side, long key) {
+        int node = books.root(side);
+        while (node > 0) {
+            node = branches.childFor(node, key);
+        }
+        return -node;
+    }
+
+    int firstLeaf(int side) {
+        return firstLeafUnder(books.root(side));
+    }
+
+    int nextLeaf(int leaf) {
+        int node = -leaf;
+        for (int parent = leaves.parent(leaf); parent != Branches.NONE; parent = branches.parent(node)) {
+            int next = branches.indexOf(parent, node) + 1;
+            if (next < branches.count(parent)) {
+                return firstLeafUnder(branches.child(parent, next));
+            }
+            node = parent;
+        }
+        return NO_LEAF;
+    }
+
+    /** Of an open order. */
+    int sideOf(int order) {
+        return leaves.side(Leaves.leafAt(orders.place(order)));
+    }
+
+    /** {@code earlierLeaf} is what {@link #leafFor} gave for this key earlier in the batch, or none. */
+    void add(int side, long key, int order, int earlierLeaf) {
+        int leaf = earlierLeaf;
+        if (leaf == NO_LEAF || leaves.narrowedInBatch(leaf) == batch) {
+            leaf = leafFor(side, key);
+        }
+        if (leaf == NO_LEAF) {
+            leaf = newLeaf(side, key);
+            books.setRoot(side, -leaf);
+        }
+        depth.forget(leaf);
+        if (leaves.count(leaf) == Leaves.SLOTS || leaves.floorOf(leaf) != Leaves.floor(key)) {
+            leaf = split(side, leaf, key);
+        }
+        leaves.insert(leaf, leaves.rankFor(leaf, key), key, order);
+        if (key < books.bestBound(side)) {
+            books.setBestBound(side, key);
+        }
+    }
+
+    void reduce(int order, long lots) {
+        depth.forget(Leaves.leafAt(orders.place(order)));
+        orders.reduce(order, lots);
+    }
+
+    void remove(int order) {
+        int place = orders.place(order);
+        int leaf = Leaves.leafAt(place);
+        orders.setPlace(order, 0);
+        depth.forget(leaf);
+        int left = leaves.remove(leaf, leaves.rankAt(place));
+        if (left == 0) {
+            dropLeaf(leaf);
+        } else if (left <= THIN_LEAF) {
+            mergeWithNeighbour(leaf);
+        }
+    }
+
+    private int firstLeafUnder(int from) {
+        int node = from;
+        while (node > 0) {
+            node = branches.child(node, 0);
+        }
+        return -node;
+    }
+
+    private int newLeaf(int side, long key) {
+        int leaf = leaves.create(side);
+        leaves.setFloor(leaf, key);
+        leaves.setNarrowedInBatch(leaf, batch);
+        return leaf;
+    }
+
+    /** Returns the half that takes the key. */
+    private int split(int side, int leaf, long key) {
+        int cut = leaves.rankFor(leaf, key);
+        long separator;
+        if (leaves.floorOf(leaf) != Leaves.floor(key)) {
+            separator = Math.max(leaves.floorOf(leaf), Leaves.floor(key));
+        } else {
+            // A crowded price grows only at its end, so cutting there leaves full leaves behind it.
+            if (cut <= Leaves.SLOTS / 2 || leaves.key(leaf, cut - 2) != key) {
+                cut = Leaves.SLOTS / 2 + 1;
+            }
+            separator = cut == Leaves.SLOTS ? key : leaves.key(leaf, cut);
+        }
+        int right = newLeaf(side, separator);
+        leaves.move(leaf, cut, right, 0);
+        leaves.setNarrowedInBatch(leaf, batch);
+        if (cut == 0) {
+            leaves.setFloor(leaf, key);
+        }
+        attachAfter(side, -leaf, separator, -right);
+        return key < separator ? leaf : right;
+    }
+
+    private void attachAfter(int side, int node, long separator, int sibling) {
+        int parent = branches.parent(node);
+        if (parent == Branches.NONE) {
+            parent = branches.create(node);
+            books.setRoot(side, parent);
+        } else if (branches.count(parent) == Branches.FANOUT) {
+            long middle = branches.separatorBefore(parent, Branches.FANOUT / 2);
+            attachAfter(side, parent, middle, branches.split(parent));
+            parent = branches.parent(node);
+        }
+        branches.insert(parent, branches.indexOf(parent, node) + 1, separator, sibling);
+    }
+
+    private void mergeWithNeighbour(int leaf) {
+        int parent = leaves.parent(leaf);
+        if (parent != Branches.NONE) {
+            int index = branches.indexOf(parent, -leaf);
+            boolean merged = index > 0 && merge(-branches.child(parent, index - 1), leaf);
+            if (!merged && index + 1 < branches.count(parent)) {
+                merge(leaf, -branches.child(parent, index + 1));
+            }
+        }
+    }
+
+    private boolean merge(int left, int right) {
+        if (leaves.count(left) + leaves.count(right) > MAX_MERGED || leaves.floorOf(left) != leaves.floorOf(right)) {
+            return false;
+        }
+        depth.forget(left);
+        leaves.move(right, 0, left, leaves.count(left));
+        dropLeaf(right);
+        return true;
+    }
+
+    /** Branches are never merged. One goes with its last child, or when it is a root with a single child. */
+    private void dropLeaf(int leaf) {
+        int side = leaves.side(leaf);
+        int node = -leaf;
+        int parent = leaves.parent(leaf);
+        leaves.setNarrowedInBatch(leaf, batch);
+        leaves.free(leaf);
+        while (parent != Branches.NONE && branches.count(parent) == 1) {
+            node = parent;
+            parent = branches.parent(node);
+            branches.free(node);
+        }
+        if (parent == Branches.NONE) {
+            books.setRoot(side, NO_LEAF);
+            return;
+        }
+        branches.remove(parent, branches.indexOf(parent, node));
+        for (int root = books.root(side); root > 0 && branches.count(root) == 1; root = books.root(side)) {
+            books.setRoot(side, branches.child(root, 0));
+            branches.setParent(branches.child(root, 0), Branches.NONE);
+            branches.free(root);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Request;
+import io.kestrel.replication.Image;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class MatchingPropertiesTest {
+    @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+    void booksGiveTheReferenceResults(@ForAll long seed) {
+        Venue venue = new Venue();
+        RandomFlow flow = new RandomFlow(seed);
+        for (int block = 0; block < 150; block++) {
+            venue.trade(flow.nextBlock());
+        }
+    }
+
+    @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)
+    void aSnapshotTakenInTrafficReplaysToTheSameResultsAndDigest(@ForAll long seed) throws IOException {
+        Venue venue = new Venue();
+        RandomFlow flow = new RandomFlow(seed);
+        for (int snapshot = 0; snapshot < 3; snapshot++) {
+            for (int block = 0; block < 20; block++) {
+                venue.trade(flow.nextBlock());
+            }
+            Image image = venue.machine.image();
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            List<List<Request>> blocks = new ArrayList<>();
+            List<List<String>> results = new ArrayList<>();
+            for (boolean more = true; more; ) {
+                List<Request> block = flow.nextBlock();
+                blocks.add(block);
+                results.add(venue.trade(block));
+                ByteBuffer chunk = ByteBuffer.allocate(16_384);
+                more = image.writeTo(chunk);
+                bytes.write(chunk.array(), 0, chunk.position());
+            }
+
+            MatchingMachine restored = venue.newMachine();
+            restored.restore(new ByteArrayInputStream(bytes.toByteArray()));
+
+            assertThat(blocks.stream()
+                            .map(block -> venue.apply(restored, block))
+                            .toList())
+                    .isEqualTo(results);
+            assertThat(restored.digest()).isEqualTo(venue.machine.digest());
+            venue.machine = restored;
+        }
+    }
+}

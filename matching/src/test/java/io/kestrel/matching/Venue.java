@@ -1,0 +1,78 @@
+package io.kestrel.matching;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A matching machine with its outputs kept in memory, beside the reference matcher. */
+final class Venue {
+    private final Map<String, MemoryOutbox> outboxes = new HashMap<>();
+    private final ReferenceMatcher reference = new ReferenceMatcher();
+    private long sequence;
+
+    MatchingMachine machine = newMachine();
+
+    MatchingMachine newMachine() {
+        return new MatchingMachine(1, name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()));
+    }
+
+    /** Applies one block to both, checks that they agree, and returns its results. */
+    List<String> trade(List<Request> requests) {
+        List<String> expected = new ArrayList<>();
+        for (Request request : requests) {
+            reference.apply(++sequence, request).forEach(result -> expected.add(describe(result)));
+        }
+        assertThat(apply(machine, requests)).isEqualTo(expected);
+        assertThat(machine.restingOrders()).isEqualTo(reference.restingOrders());
+        return expected;
+    }
+
+    List<String> trade(Request... requests) {
+        return trade(List.of(requests));
+    }
+
+    List<String> apply(MatchingMachine target, List<Request> requests) {
+        target.onBlock("orders-1-1", block(requests), 0);
+        return drain("results-1", message -> describe(new Result().read(message)));
+    }
+
+    <T> List<T> drain(String stream, Function<Reader, T> decoder) {
+        MemoryOutbox outbox = requireNonNull(outboxes.get(stream));
+        List<T> decoded = new ArrayList<>();
+        Reader message = new Reader();
+        for (Reader messages = new Reader().wrap(outbox.written()); messages.nextMessage(message); ) {
+            decoded.add(decoder.apply(message));
+        }
+        outbox.clear();
+        return decoded;
+    }
+
+    static Block block(List<Request> requests) {
+        Writer out = new Writer();
+        for (Request request : requests) {
+            request.write(out.beginMessage());
+            out.endMessage();
+        }
+        return Block.of(new Position(0, 0), requests.size(), out.view());
+    }
+
+    private static String describe(Result result) {
+        String common = "#" + result.sequence + " i" + result.instrument + " " + result.kind + " " + result.account
+                + "/" + result.request + " x" + result.quantity;
+        return result.kind != Result.Kind.FILL
+                ? common
+                : common + (result.takerBuys ? " from " : " to ") + result.makerAccount + "/" + result.makerRequest
+                        + " @" + result.price;
+    }
+}
