@@ -1,0 +1,123 @@
+package io.kestrel.replication;
+
+import io.kestrel.protocol.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs one campaign: a pre-vote that changes nothing, then a vote. There are two ways to win each. An admitted node
+ * needs a majority of admitted members. Any node may instead be granted by <em>all</em> members, which shows that its
+ * log is the best of all, and so holds every committed entry that any disk still has.
+ */
+final class Candidate implements Role {
+    private final Replica replica;
+    private final long campaign;
+    private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
+    private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
+    private final Set<String> answered = new HashSet<>();
+    private boolean pre = true;
+    private long nextAskNs;
+    private long deadlineNs;
+
+    Candidate(Replica replica) {
+        this.replica = replica;
+        this.campaign = replica.platform.random().nextLong();
+        this.nextAskNs = replica.platform.nanoTime();
+        this.deadlineNs = nextAskNs + replica.electionWaitNs();
+        preVotes.put(replica.name(), replica.standing());
+    }
+
+    boolean isPreVoting() {
+        return pre;
+    }
+
+    @Override
+    public void poll(long nowNs) {
+        if (pre && isEnough(preVotes)) {
+            stand();
+        }
+        if (!pre && isEnough(votes)) {
+            replica.lead(isMajority(votes) ? Map.of() : votes);
+        } else if (nowNs - deadlineNs >= 0) {
+            replica.onCampaignLost(explain());
+        } else if (nowNs - nextAskNs >= 0) {
+            nextAskNs = nowNs + replica.settings.heartbeatNs() / 2;
+            PeerMessage ask = new PeerMessage.AskVote(
+                    replica.store.term() + (pre ? 1 : 0),
+                    pre,
+                    campaign,
+                    replica.log.lastIndex(),
+                    replica.log.lastTerm());
+            for (Member member : replica.membership.current()) {
+                if (!(pre ? preVotes : votes).containsKey(member.name())) {
+                    replica.peers.ask(member.name(), ask);
+                }
+            }
+        }
+    }
+
+    /** Moves on to the real vote. The node's own vote counts once it is on disk. */
+    void stand() {
+        pre = false;
+        replica.enterTerm(replica.store.term() + 1, replica.name());
+        replica.store.whenSynced(() -> votes.put(replica.name(), replica.standing()));
+        nextAskNs = replica.platform.nanoTime();
+        deadlineNs = nextAskNs + replica.electionWaitNs();
+    }
+
+    void onVote(String from, PeerMessage.Vote vote) {
+        if (vote.campaign() == campaign && vote.pre() == pre && replica.membership.placeOf(from) >= 0) {
+            answered.add(from);
+            if (vote.granted()) {
+                (pre ? preVotes : votes).put(from, vote.voter());
+            }
+        }
+    }
+
+    private boolean isEnough(Map<String, PeerMessage.Standing> grants) {
+        return grants.containsKey(replica.name()) && (isMajority(grants) || isUnanimous(grants));
+    }
+
+    private boolean isMajority(Map<String, PeerMessage.Standing> grants) {
+        return replica.store.isAdmitted()
+                && grants.values().stream()
+                                .filter(PeerMessage.Standing::admitted)
+                                .count()
+                        >= replica.membership.majority();
+    }
+
+    /**
+     * Every voter must be the incarnation that granted the pre-vote. Then all votes were cast after all restarts, and
+     * the term is above any in which a forgotten vote could still elect someone.
+     */
+    private boolean isUnanimous(Map<String, PeerMessage.Standing> grants) {
+        int size = replica.membership.current().size();
+        return grants.size() == size
+                && (replica.isForced()
+                        || grants.values().stream()
+                                        .filter(PeerMessage.Standing::lostData)
+                                        .count()
+                                <= (size - 1) / 2)
+                && grants.entrySet().stream().allMatch(grant -> {
+                    PeerMessage.Standing before = preVotes.get(grant.getKey());
+                    return before != null
+                            && before.incarnation() == grant.getValue().incarnation();
+                });
+    }
+
+    private String explain() {
+        List<String> silent = replica.membership.current().stream()
+                .map(Member::name)
+                .filter(name -> !name.equals(replica.name()) && !answered.contains(name))
+                .toList();
+        if (pre && preVotes.size() == replica.membership.current().size()) {
+            return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";
+        }
+        return silent.isEmpty()
+                ? "an election"
+                : "a majority of admitted members, or else all members; no answer from " + String.join(", ", silent);
+    }
+}

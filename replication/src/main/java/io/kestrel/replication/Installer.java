@@ -1,0 +1,133 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Link;
+import io.kestrel.protocol.Writer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the leader's snapshot, for a follower that needs entries which the leader no longer has. */
+final class Installer {
+    private final Replica replica;
+    private Snapshots.@Nullable Partial partial;
+    private @Nullable Link source;
+    private long id;
+
+    /** Set from when the snapshot is in memory until it is valid on disk. The log is behind the state meanwhile. */
+    private @Nullable Snapshot restored;
+
+    Installer(Replica replica) {
+        this.replica = replica;
+    }
+
+    boolean isBusy() {
+        return partial != null;
+    }
+
+    /** The index of a snapshot that is in memory but not yet valid, or 0. */
+    long restoredIndex() {
+        return restored == null ? 0 : restored.index();
+    }
+
+    void onOffer(Link link, long offeredId) {
+        if (restored != null || (partial != null && offeredId == id && link.equals(source))) {
+            return;
+        }
+        // An image that is being taken must be read to its end, because this fetch may yet be abandoned.
+        if (replica.snapshots.isReadingImage()) {
+            return;
+        }
+        source = link;
+        id = offeredId;
+        partial = replica.snapshots.begin();
+        replica.peers.reply(link, new PeerMessage.FetchSnapshot(id, 0));
+    }
+
+    /** Gives up a fetch whose leader is gone or no longer offers it. One that is already in memory must finish. */
+    void abandon() {
+        if (partial != null && restored == null) {
+            partial.cancel();
+            partial = null;
+        }
+    }
+
+    /** Both ends of a transfer: any node serves its snapshot, whatever its role. */
+    void onMessage(Link link, PeerMessage message) {
+        if (message instanceof PeerMessage.SnapshotPiece piece) {
+            onPiece(link, piece);
+        } else if (message instanceof PeerMessage.FetchSnapshot fetch) {
+            replica.snapshots.read(fetch.id(), fetch.offset(), bytes -> {
+                if (bytes.isEmpty()) {
+                    replaceIfValid(fetch.id());
+                }
+                replica.peers.reply(
+                        link,
+                        new PeerMessage.SnapshotPiece(
+                                fetch.id(),
+                                fetch.offset(),
+                                bytes.isEmpty(),
+                                bytes.orElseGet(() -> new UnsafeBuffer(new byte[0]))));
+            });
+        } else if (message instanceof PeerMessage.SnapshotBad bad) {
+            replaceIfValid(bad.id());
+        }
+    }
+
+    private void replaceIfValid(long snapshotId) {
+        if (snapshotId == replica.snapshots.valid().id() && !replica.snapshots.isBusy()) {
+            replica.applier.requestSnapshot();
+        }
+    }
+
+    private void onPiece(Link link, PeerMessage.SnapshotPiece piece) {
+        Snapshots.Partial file = partial;
+        if (file == null
+                || restored != null
+                || !link.equals(source)
+                || piece.id() != id
+                || piece.offset() != file.size()) {
+            return;
+        }
+        if (piece.gone()) {
+            abandon();
+        } else if (piece.bytes().capacity() == 0) {
+            file.append(ByteBuffer.allocate(0), () -> install(link, file));
+        } else {
+            file.append(
+                    ByteBuffer.wrap(Writer.copyOf(piece.bytes()).byteArray()),
+                    () -> replica.peers.reply(link, new PeerMessage.FetchSnapshot(id, file.size())));
+        }
+    }
+
+    private void install(Link link, Snapshots.Partial file) {
+        if (restored != null) {
+            return;
+        }
+        Snapshot snapshot;
+        try {
+            snapshot = file.restore();
+        } catch (SnapshotFile.DamagedException e) {
+            replica.platform.log("the fetched copy is bad: " + e.getMessage());
+            replica.peers.reply(link, new PeerMessage.SnapshotBad(id));
+            abandon();
+            return;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        restored = snapshot;
+        replica.applier.skipTo(snapshot);
+        if (replica.log.lastIndex() > snapshot.index()) {
+            // The log lacks the snapshot's last entry, so whatever follows that index was never committed.
+            replica.cutAfter(snapshot.index());
+        }
+        file.validate(snapshot, () -> {
+            replica.store.restartAfter(snapshot.index(), snapshot.term());
+            replica.membership.restartAfter(snapshot);
+            restored = null;
+            partial = null;
+            replica.platform.log("installed a snapshot at " + snapshot.index());
+        });
+    }
+}

@@ -1,0 +1,271 @@
+package io.kestrel.replication;
+
+import io.kestrel.protocol.Member;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
+final class Leader implements Role {
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
+
+    private record Confirmation(long round, long index, Runnable action) {}
+
+    private final Replica replica;
+    private final Log log;
+    private final Map<String, Progress> followers = new LinkedHashMap<>();
+    private final Deque<Confirmation> confirmations = new ArrayDeque<>();
+    private final long firstIndex;
+
+    /** Log time follows the monotonic clock from here, so that a jump of the wall clock cannot stop or rush it. */
+    private final long startMs;
+
+    private final long startNs;
+    private long round = 1;
+    private long nextHeartbeatNs;
+    private long checkIndex;
+    private long commandIndex;
+    private long nextCheckNs;
+    private @Nullable Progress successor;
+    private long handoverEndNs;
+    private boolean sending;
+
+    /** {@code unanimous} holds the voters if the election needed them all, and is otherwise empty. */
+    Leader(Replica replica, Map<String, PeerMessage.Standing> unanimous) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.startNs = replica.platform.nanoTime();
+        this.startMs = Math.max(replica.applier.lastTimeMs(), replica.platform.epochMillis());
+        this.nextHeartbeatNs = startNs;
+        this.firstIndex = appendMembers(replica.membership.current());
+        unanimous.forEach((name, voter) -> {
+            Progress follower = followers.get(name);
+            if (follower != null) {
+                follower.vouched = voter.incarnation();
+            }
+        });
+    }
+
+    /** Whether it has applied all earlier terms, a majority has the same state, and it is not handing over. */
+    boolean isReady() {
+        return replica.agreement.confirmedIndex() >= firstIndex && !replica.agreement.isDisputed() && successor == null;
+    }
+
+    boolean isSending() {
+        return sending;
+    }
+
+    long propose(DirectBuffer command) {
+        commandIndex = append(Entry.COMMAND, command);
+        return commandIndex;
+    }
+
+    void confirm(Runnable action) {
+        confirmations.addLast(new Confirmation(round + 1, replica.applier.commitIndex(), action));
+    }
+
+    @Override
+    public void poll(long nowNs) {
+        long timeoutNs = replica.settings.electionTimeoutNs();
+        if (!hasMajority(follower -> follower.counts() && nowNs - follower.heardNs < 3 * timeoutNs)) {
+            replica.stepDown("it cannot hear a majority of admitted members");
+            return;
+        }
+        if (replica.isDiskStuck(nowNs)) {
+            replica.stepDown("its disk is stuck");
+            return;
+        }
+        if (nowNs - nextCheckNs >= 0
+                && checkIndex <= replica.applier.commitIndex()
+                && successor == null
+                && replica.agreement.confirmedIndex() < Math.max(commandIndex, firstIndex)) {
+            appendCheck();
+        }
+        boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;
+        if (roundWanted) {
+            round++;
+        }
+        sending = false;
+        for (Progress follower : followers.values()) {
+            sending |= follower.sendEntries(round);
+        }
+        if (roundWanted || nowNs - nextHeartbeatNs >= 0) {
+            nextHeartbeatNs = nowNs + replica.settings.heartbeatNs();
+            followers.values().forEach(follower -> follower.sendHeartbeat(round));
+        }
+        handOver(nowNs);
+    }
+
+    /** Runs the confirmations whose round a majority has answered. */
+    void runConfirmed() {
+        while (!confirmations.isEmpty()) {
+            Confirmation next = confirmations.getFirst();
+            if (replica.applier.appliedIndex() < next.index
+                    || !hasMajority(follower -> follower.standing.admitted() && follower.round >= next.round)) {
+                return;
+            }
+            confirmations.removeFirst().action.run();
+        }
+    }
+
+    void onAck(String from, PeerMessage.Ack ack) {
+        Progress follower = followers.get(from);
+        if (follower == null) {
+            return;
+        }
+        follower.onAck(ack, replica.platform.nanoTime());
+        if (!ack.follower().admitted() && follower.admitIndex == 0) {
+            follower.admitIndex = follower.counts() ? firstIndex : appendCheck();
+        }
+        // That follower needs this node's output before it can acknowledge anything, so waiting for it would deadlock.
+        replica.applier.commit(Math.min(ack.restoredIndex(), log.lastIndex()));
+    }
+
+    void onMismatch(String from, PeerMessage.Mismatch mismatch) {
+        Progress follower = followers.get(from);
+        if (follower != null) {
+            follower.onMismatch(mismatch);
+        }
+    }
+
+    void onConnected(String name) {
+        Progress follower = followers.get(name);
+        if (follower != null) {
+            follower.onConnected();
+            follower.sendHeartbeat(round);
+        }
+    }
+
+    /** The index after which some live follower still needs the log. */
+    long neededAfter(long nowNs) {
+        long needed = Long.MAX_VALUE;
+        for (Progress follower : followers.values()) {
+            if (nowNs - follower.heardNs < replica.settings.stuckDiskNs() * 4) {
+                needed = Math.min(needed, follower.neededAfter());
+            }
+        }
+        return needed;
+    }
+
+    /** Returns why leadership cannot go to that member, or empty once the handover has begun. */
+    String transferTo(String name) {
+        successor = followers.values().stream()
+                .filter(follower -> (name.isEmpty() || follower.name.equals(name)) && isHealthy(follower))
+                .max(Comparator.comparingLong(follower -> follower.syncedIndex))
+                .orElse(null);
+        handoverEndNs = replica.platform.nanoTime() + 3 * replica.settings.electionTimeoutNs();
+        return successor != null
+                ? ""
+                : (name.isEmpty() ? "no member is" : name + " is not") + " an admitted follower that is keeping up";
+    }
+
+    /** Returns why the members cannot change so, or empty once the change is in the log. */
+    String changeMembers(List<Member> members) {
+        Set<String> before =
+                replica.membership.current().stream().map(Member::name).collect(Collectors.toSet());
+        Set<String> after = members.stream().map(Member::name).collect(Collectors.toSet());
+        long kept = after.stream().filter(before::contains).count();
+        long healthy = 1
+                + followers.values().stream()
+                        .filter(follower -> after.contains(follower.name) && isHealthy(follower))
+                        .count();
+        if (replica.membership.changedAt() > replica.applier.commitIndex()) {
+            return "the last change of members is not yet committed";
+        } else if (after.size() != members.size() || before.size() + after.size() - 2 * kept > 1) {
+            return "add or remove one member at a time";
+        } else if (!after.contains(replica.name())) {
+            return "hand over leadership before removing the leader";
+        } else if (healthy <= after.size() / 2) {
+            return "only " + healthy + " of the " + after.size() + " members would be admitted and live";
+        }
+        members.stream()
+                .filter(member -> !replica.membership.current().contains(member))
+                .forEach(replica.peers::locate);
+        appendMembers(members);
+        return "";
+    }
+
+    private boolean isHealthy(Progress follower) {
+        return follower.standing.admitted()
+                && replica.platform.nanoTime() - follower.heardNs < replica.settings.electionTimeoutNs()
+                && log.bytesAfter(follower.syncedIndex) < 8 << 20;
+    }
+
+    private void handOver(long nowNs) {
+        if (successor != null && nowNs - handoverEndNs >= 0) {
+            successor = null;
+        } else if (successor != null && successor.syncedIndex == log.lastIndex()) {
+            replica.peers.tell(successor.name, new PeerMessage.TakeOver(replica.store.term()));
+        }
+    }
+
+    void commit(long nowNs) {
+        long before = replica.applier.commitIndex();
+        long own = replica.store.isAdmitted() ? replica.store.syncedIndex() : 0;
+        long best = Math.max(before, syncedByMajority(own, own));
+        for (Progress follower : followers.values()) {
+            if (follower.syncedIndex > best) {
+                best = Math.max(best, syncedByMajority(follower.syncedIndex, own));
+            }
+        }
+        if (best > before && best >= firstIndex) {
+            replica.applier.commit(best);
+            if (before < firstIndex) {
+                // The followers' digests are all that this node now waits for.
+                nextHeartbeatNs = nowNs;
+            }
+        }
+    }
+
+    private long syncedByMajority(long index, long own) {
+        int holders = own >= index ? 1 : 0;
+        for (Progress follower : followers.values()) {
+            if (follower.standing.admitted() && follower.syncedIndex >= index) {
+                holders++;
+            }
+        }
+        return holders >= replica.membership.majority() ? index : 0;
+    }
+
+    private boolean hasMajority(Predicate<Progress> agrees) {
+        int count = 1;
+        for (Progress follower : followers.values()) {
+            count += agrees.test(follower) ? 1 : 0;
+        }
+        return count >= replica.membership.majority();
+    }
+
+    private long appendMembers(List<Member> members) {
+        followers.keySet().retainAll(members.stream().map(Member::name).toList());
+        for (Member member : members) {
+            if (!member.name().equals(replica.name())) {
+                followers.computeIfAbsent(member.name(), name -> new Progress(replica, name, log.lastIndex()));
+            }
+        }
+        return noteCheck(append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members))));
+    }
+
+    private long appendCheck() {
+        return noteCheck(append(Entry.CHECK, NOTHING));
+    }
+
+    private long noteCheck(long index) {
+        checkIndex = index;
+        nextCheckNs = replica.platform.nanoTime() + replica.settings.electionTimeoutNs();
+        return index;
+    }
+
+    private long append(int type, DirectBuffer payload) {
+        return replica.append(
+                replica.store.term(), startMs + (replica.platform.nanoTime() - startNs) / 1_000_000, type, payload);
+    }
+}

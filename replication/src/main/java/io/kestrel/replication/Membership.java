@@ -1,0 +1,86 @@
+package io.kestrel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Member;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Who the members are. A change takes effect as soon as it is in the log, and changes one member at a time. */
+final class Membership {
+    /** The payload of a {@link Entry#MEMBERS} entry. */
+    record Roll(List<Member> members) {
+        static final Codec<Roll> CODEC = Codec.of(Roll.class);
+    }
+
+    private final List<Member> configured;
+    private final NavigableMap<Long, List<Member>> byIndex = new TreeMap<>();
+    private List<Member> current;
+
+    Membership(List<Member> configured, Snapshot snapshot, Log log) {
+        this.configured = configured;
+        this.current = configured;
+        restartAfter(snapshot);
+        for (long index = log.baseIndex() + 1; index <= log.lastIndex(); index++) {
+            onAppend(log.entry(index));
+        }
+    }
+
+    List<Member> current() {
+        return current;
+    }
+
+    long changedAt() {
+        return byIndex.isEmpty() ? 0 : byIndex.lastKey();
+    }
+
+    int majority() {
+        return current.size() / 2 + 1;
+    }
+
+    /** The member's place in the list, or -1. */
+    int placeOf(String name) {
+        for (int i = 0; i < current.size(); i++) {
+            if (current.get(i).name().equals(name)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    /** The members at an applied index, for a snapshot. Earlier rolls are forgotten. */
+    List<Member> settle(long index) {
+        Long last = byIndex.floorKey(index);
+        if (last == null) {
+            return List.of();
+        }
+        byIndex.headMap(last).clear();
+        return requireNonNull(byIndex.get(last));
+    }
+
+    void onAppend(Entry entry) {
+        if (entry.type() == Entry.MEMBERS) {
+            byIndex.put(entry.index(), Roll.CODEC.decode(entry.payload()).members());
+            refresh();
+        }
+    }
+
+    void cutAfter(long index) {
+        byIndex.tailMap(index, false).clear();
+        refresh();
+    }
+
+    void restartAfter(Snapshot snapshot) {
+        byIndex.clear();
+        if (!snapshot.members().isEmpty()) {
+            byIndex.put(snapshot.index(), snapshot.members());
+        }
+        refresh();
+    }
+
+    private void refresh() {
+        current = byIndex.isEmpty() ? configured : byIndex.lastEntry().getValue();
+    }
+}

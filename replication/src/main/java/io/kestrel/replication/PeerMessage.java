@@ -1,0 +1,79 @@
+package io.kestrel.replication;
+
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Tag;
+import org.agrona.DirectBuffer;
+
+/** What the members of a group say to each other. A reply goes back on the link that the request came by. */
+sealed interface PeerMessage {
+    Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+    /** Opens a link, so that a node at a wrong address is noticed and a moved one is found. */
+    @Tag(1)
+    record Hello(String group, Member from, String to) implements PeerMessage {}
+
+    /** A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting. */
+    @Tag(2)
+    record AskVote(long term, boolean pre, long campaign, long lastIndex, long lastTerm) implements PeerMessage {}
+
+    @Tag(3)
+    record Vote(long term, boolean pre, long campaign, boolean granted, Standing voter) implements PeerMessage {}
+
+    /**
+     * Entries, or a heartbeat if there are none.
+     *
+     * @param round repeated in the reply, to prove that the leader still led when it sent this
+     * @param attempt repeated in a refusal, so that the leader rewinds once for a whole pipeline
+     * @param admit the incarnation that is admitted once it holds {@code admitIndex}, or 0
+     */
+    @Tag(4)
+    record Append(
+            long term,
+            long prevIndex,
+            long prevTerm,
+            long commitIndex,
+            long round,
+            long attempt,
+            long admit,
+            long admitIndex,
+            int salt,
+            DirectBuffer entries)
+            implements PeerMessage {}
+
+    /**
+     * The answer to entries once they are synced, and to a heartbeat at once.
+     *
+     * @param syncedIndex how much of this leader's log the follower has on disk
+     * @param restoredIndex an index that the follower knows to be committed from a snapshot, or 0
+     */
+    @Tag(5)
+    record Ack(long term, long round, long syncedIndex, long restoredIndex, Standing follower) implements PeerMessage {}
+
+    /** The follower's log can match the leader's no later than this entry. */
+    @Tag(6)
+    record Mismatch(long term, long attempt, long index, long indexTerm) implements PeerMessage {}
+
+    /** The heartbeat for a follower that needs a snapshot. */
+    @Tag(7)
+    record OfferSnapshot(long term, long round, long id, long index, long indexTerm) implements PeerMessage {}
+
+    @Tag(8)
+    record FetchSnapshot(long id, long offset) implements PeerMessage {}
+
+    @Tag(9)
+    record SnapshotPiece(long id, long offset, boolean gone, DirectBuffer bytes) implements PeerMessage {}
+
+    @Tag(10)
+    record SnapshotBad(long id) implements PeerMessage {}
+
+    /** The leader hands over. */
+    @Tag(11)
+    record TakeOver(long term) implements PeerMessage {}
+
+    @Tag(12)
+    record Digest(long index, long digest) implements PeerMessage {}
+
+    /** Whether a node's word counts. {@code incarnation} is new at every start. */
+    record Standing(long incarnation, boolean admitted, boolean lostData) {}
+}

@@ -1,0 +1,148 @@
+package io.kestrel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.protocol.Dialer;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Writer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's links to the other members. All stay open, so that an election costs no connecting. */
+final class Peers {
+    private final Replica replica;
+    private final Key key;
+    private final Writer out = new Writer();
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+
+    /** The configuration's addresses, corrected by what members say of themselves. These outrank the log's. */
+    private final Map<String, Address> addresses = new HashMap<>();
+
+    private List<Member> dialled = List.of();
+    private List<Member> located = List.of();
+
+    Peers(Replica replica, Key key) {
+        this.replica = replica;
+        this.key = key;
+        replica.settings.members().forEach(member -> addresses.put(member.name(), member.address()));
+    }
+
+    /** The members, at their best known addresses. */
+    List<Member> members() {
+        return located;
+    }
+
+    void locate(Member member) {
+        if (!member.address().equals(addresses.put(member.name(), member.address()))) {
+            dialled = List.of();
+        }
+    }
+
+    void poll(long nowNs) {
+        if (!dialled.equals(replica.membership.current())) {
+            redraw();
+        }
+        for (Peer peer : peers.values()) {
+            peer.poll(nowNs);
+        }
+    }
+
+    /** Sends a message that is due an answer. Long silence after one gets a new connection. */
+    void ask(String name, PeerMessage message) {
+        Peer peer = peers.get(name);
+        if (peer != null && !peer.waiting) {
+            peer.waiting = true;
+            peer.askedNs = replica.platform.nanoTime();
+        }
+        tell(name, message);
+    }
+
+    void tell(String name, PeerMessage message) {
+        Link link = link(name);
+        if (link != null) {
+            reply(link, message);
+        }
+    }
+
+    void broadcast(PeerMessage message) {
+        peers.keySet().forEach(name -> tell(name, message));
+    }
+
+    /** A frozen peer's link is closed before its queue can grow without bound. */
+    void reply(Link link, PeerMessage message) {
+        if (link.queuedBytes() > 4L * Link.MAX_FRAME_BYTES) {
+            link.close();
+        } else {
+            link.send(PeerMessage.CODEC.write(message, out.clear()).view());
+        }
+    }
+
+    @Nullable
+    Link link(String name) {
+        Peer peer = peers.get(name);
+        return peer == null ? null : peer.dialer.link();
+    }
+
+    private void redraw() {
+        dialled = replica.membership.current();
+        located = dialled.stream()
+                .map(member -> new Member(member.name(), addresses.getOrDefault(member.name(), member.address())))
+                .toList();
+        peers.values().removeIf(peer -> {
+            boolean stale = !located.contains(peer.member);
+            if (stale) {
+                peer.dialer.stop();
+            }
+            return stale;
+        });
+        for (Member member : located) {
+            if (!member.name().equals(replica.name())) {
+                peers.computeIfAbsent(member.name(), name -> new Peer(member));
+            }
+        }
+    }
+
+    private final class Peer implements Link.Listener {
+        private final Member member;
+        private final Dialer dialer;
+        private boolean waiting;
+        private long askedNs;
+
+        Peer(Member member) {
+            this.member = member;
+            this.dialer = new Dialer(replica.platform, member.address(), key, this);
+        }
+
+        void poll(long nowNs) {
+            dialer.poll(nowNs);
+            if (waiting && dialer.link() != null && nowNs - askedNs > replica.settings.stuckDiskNs()) {
+                waiting = false;
+                dialer.redial();
+            }
+        }
+
+        @Override
+        public void onOpen(Link link) {
+            waiting = false;
+            Member self = new Member(replica.name(), requireNonNull(addresses.get(replica.name())));
+            reply(link, new PeerMessage.Hello(replica.settings.group(), self, member.name()));
+            replica.onConnected(member.name());
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame) {
+            waiting = false;
+            replica.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
+        }
+
+        @Override
+        public void onClose(Link link, String cause) {}
+    }
+}

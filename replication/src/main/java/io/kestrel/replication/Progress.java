@@ -1,0 +1,131 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Link;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The leader's view of one follower, and the sending of its log to it. */
+final class Progress {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final int UNSYNCED_BYTES = 16 << 20;
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
+
+    final String name;
+    long syncedIndex;
+    long round;
+    long heardNs;
+    PeerMessage.Standing standing = new PeerMessage.Standing(0, false, false);
+
+    /** For a recovering follower: the entry that it must hold to be admitted, or 0 until one is chosen. */
+    long admitIndex;
+
+    /** The incarnation that took part in this leader's unanimous election, or 0. */
+    long vouched;
+
+    private final Replica replica;
+    private final Log log;
+    private long sentIndex;
+    private long attempt;
+
+    /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
+    private long windowStart;
+
+    Progress(Replica replica, String name, long sentIndex) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.name = name;
+        this.sentIndex = sentIndex;
+        this.windowStart = sentIndex;
+        this.heardNs = replica.platform.nanoTime();
+    }
+
+    /** Whether its silence or its answers say anything about this leader's majority. */
+    boolean counts() {
+        return standing.admitted() || standing.incarnation() == vouched;
+    }
+
+    /** The index after which it needs the leader's log. */
+    long neededAfter() {
+        return needsSnapshot() ? replica.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+    }
+
+    void onAck(PeerMessage.Ack ack, long nowNs) {
+        if (ack.follower().incarnation() != standing.incarnation()) {
+            syncedIndex = 0;
+            admitIndex = 0;
+        }
+        standing = ack.follower();
+        heardNs = nowNs;
+        round = Math.max(round, ack.round());
+        syncedIndex = Math.max(syncedIndex, Math.min(ack.syncedIndex(), log.lastIndex()));
+        sentIndex = Math.max(sentIndex, syncedIndex);
+    }
+
+    void onMismatch(PeerMessage.Mismatch mismatch) {
+        if (mismatch.attempt() == attempt) {
+            attempt++;
+            sentIndex = log.lastNotAbove(mismatch.index(), mismatch.indexTerm());
+            syncedIndex = Math.max(0, Math.min(syncedIndex, sentIndex));
+            windowStart = sentIndex;
+        }
+    }
+
+    /** Whatever was on the old link may be lost, so the next heartbeat finds out where the follower is. */
+    void onConnected() {
+        attempt++;
+        sentIndex = log.lastIndex();
+        windowStart = sentIndex;
+    }
+
+    /** Sends what the follower lacks, as far as its link and its disk keep up. Returns whether more could go. */
+    boolean sendEntries(long leaderRound) {
+        Link link = replica.peers.link(name);
+        if (link == null
+                || needsSnapshot()
+                || sentIndex == log.lastIndex()
+                || link.queuedBytes() > BATCH_BYTES
+                || log.position(sentIndex) - log.position(Math.max(syncedIndex, windowStart)) > UNSYNCED_BYTES) {
+            return false;
+        }
+        Log.Slice slice = log.sliceAfter(sentIndex, BATCH_BYTES);
+        send(leaderRound, slice.salt(), slice.entries());
+        sentIndex = slice.lastIndex();
+        return sentIndex < log.lastIndex();
+    }
+
+    void sendHeartbeat(long leaderRound) {
+        if (needsSnapshot()) {
+            Snapshot snapshot = replica.snapshots.valid();
+            replica.peers.ask(
+                    name,
+                    new PeerMessage.OfferSnapshot(
+                            replica.store.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term()));
+        } else {
+            send(leaderRound, 0, NOTHING);
+        }
+    }
+
+    private boolean needsSnapshot() {
+        return sentIndex < log.baseIndex();
+    }
+
+    private void send(long leaderRound, int salt, DirectBuffer entries) {
+        long commitIndex = replica.applier.commitIndex();
+        // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
+        // it has forgotten can still matter. A unanimous election proves the same.
+        boolean admit = admitIndex > 0 && (commitIndex >= admitIndex || standing.incarnation() == vouched);
+        replica.peers.ask(
+                name,
+                new PeerMessage.Append(
+                        replica.store.term(),
+                        sentIndex,
+                        log.termAt(sentIndex),
+                        commitIndex,
+                        leaderRound,
+                        attempt,
+                        admit ? standing.incarnation() : 0,
+                        admitIndex,
+                        salt,
+                        entries));
+    }
+}

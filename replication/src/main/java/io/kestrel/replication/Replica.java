@@ -1,0 +1,411 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scratchpad;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/**
+ * One member of a Raft group. It routes messages to its role and changes role; it owns no thread, socket, file or clock.
+ */
+public final class Replica {
+    /** The largest command. */
+    public static final int MAX_COMMAND_BYTES = Link.MAX_FRAME_BYTES - (64 << 10);
+
+    final Platform platform;
+    final Settings settings;
+    final long incarnation;
+    final Snapshots snapshots;
+    final Store store;
+    final Log log;
+    final Membership membership;
+    final Agreement agreement;
+    final Peers peers;
+    final Installer installer;
+    final Applier applier;
+
+    private final Voter voter;
+    private final Map<Link, String> callers = new HashMap<>();
+    private Role role;
+    private int leaderlessTerms;
+    private boolean forced;
+    private boolean stopping;
+    private String waitingFor = "a leader";
+
+    /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
+    public Replica(Platform platform, Settings settings, Key key, Disk disk, Scratchpad pad, StateMachine machine)
+            throws IOException {
+        this.platform = platform;
+        this.settings = settings;
+        this.incarnation = platform.random().nextLong(1, Long.MAX_VALUE);
+        Witness witness = new Witness(pad);
+        try {
+            StoreLoader.checkOwner(settings, disk);
+            snapshots = new Snapshots(platform, settings, disk, machine);
+            store = StoreLoader.load(platform, settings, disk, witness, snapshots.valid());
+        } catch (IOException e) {
+            witness.withdraw();
+            throw e;
+        }
+        log = store.log;
+        membership = new Membership(settings.members(), snapshots.valid(), log);
+        agreement = new Agreement(settings.name(), membership);
+        peers = new Peers(this, key);
+        installer = new Installer(this);
+        applier = new Applier(this, machine);
+        voter = new Voter(this);
+        role = new Follower(this, electionWaitNs());
+    }
+
+    /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */
+    public static void format(Settings settings, Disk disk, Scratchpad pad) throws IOException {
+        StoreLoader.format(settings, disk, pad);
+    }
+
+    /** The first half of a cycle: commits and applies. Returns whether work is left. */
+    public boolean receive(long nowNs) {
+        if (agreement.contradictedIndex() > 0) {
+            stopDiverged();
+            return false;
+        }
+        peers.poll(nowNs);
+        if (role instanceof Leader leader) {
+            leader.commit(nowNs);
+        }
+        boolean more = applier.run();
+        if (role instanceof Leader leader && leader.isReady()) {
+            leader.runConfirmed();
+        }
+        return more;
+    }
+
+    /** The second half of a cycle: replicates and syncs what was proposed. Returns whether work is left. */
+    public boolean send(long nowNs) {
+        if (stopping) {
+            return false;
+        }
+        Role polled;
+        do {
+            polled = role;
+            polled.poll(nowNs);
+        } while (!polled.equals(role));
+        store.flush();
+        applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+        return role instanceof Leader leader && leader.isSending();
+    }
+
+    /** Takes a frame from a link that a peer opened. */
+    public void onFrame(Link link, DirectBuffer frame) {
+        PeerMessage message = PeerMessage.CODEC.decode(frame);
+        String from = callers.get(link);
+        if (from != null) {
+            onMessage(from, link, message);
+        } else if (message instanceof PeerMessage.Hello hello
+                && hello.group().equals(settings.group())
+                && hello.to().equals(name())) {
+            callers.put(link, hello.from().name());
+            peers.locate(hello.from());
+        } else {
+            throw new MalformedException(
+                    "this is " + name() + " of " + settings.group() + ", which the caller did not greet");
+        }
+    }
+
+    public void onClose(Link link) {
+        if (callers.remove(link) != null && role instanceof Follower follower) {
+            follower.onClose(link);
+        }
+    }
+
+    public String name() {
+        return settings.name();
+    }
+
+    public long term() {
+        return store.term();
+    }
+
+    public List<Member> members() {
+        return peers.members();
+    }
+
+    /** Whether this node may take input and publish output. */
+    public boolean isLeading() {
+        return role instanceof Leader leader && leader.isReady() && !stopping;
+    }
+
+    public boolean isRecovering() {
+        return !store.isAdmitted() || installer.isBusy();
+    }
+
+    /** Whether the log is keeping up, so that new input is welcome. */
+    public boolean hasRoom() {
+        return log.bytesAfter(applier.appliedIndex()) < 6 << 20;
+    }
+
+    /** Whether snapshots have fallen so far behind that the log must stop growing. */
+    public boolean isLogFull() {
+        return log.bytesAfter(snapshots.valid().index()) > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
+    }
+
+    /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
+    public long propose(DirectBuffer command) {
+        return ((Leader) role).propose(command);
+    }
+
+    /**
+     * Runs an action once a quorum round that starts after this call has confirmed this term, and all that was
+     * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.
+     */
+    public void confirm(Runnable action) {
+        ((Leader) role).confirm(action);
+    }
+
+    /** Carries out an operator's request. Returns why not, or empty. A change of members is then in the log. */
+    public String control(NodeMessage.Control request) {
+        if (request instanceof NodeMessage.TakeSnapshot) {
+            applier.requestSnapshot();
+            return "";
+        } else if (request instanceof NodeMessage.ForceAdmission) {
+            return force();
+        } else if (!isLeading()) {
+            return name() + " is not the leader";
+        } else if (request instanceof NodeMessage.TransferLeadership transfer) {
+            return transfer.to().equals(name()) ? "" : ((Leader) role).transferTo(transfer.to());
+        }
+        return ((Leader) role).changeMembers(((NodeMessage.ChangeMembers) request).members());
+    }
+
+    public long lastIndex() {
+        return log.lastIndex();
+    }
+
+    public long appliedIndex() {
+        return applier.appliedIndex();
+    }
+
+    public NodeStatus status(long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
+        String leader = role instanceof Leader ? name() : role instanceof Follower follower ? follower.leader() : "";
+        String word = isRecovering()
+                ? "recovering"
+                : isLeading() ? "leader" : role instanceof Follower ? "follower" : "candidate";
+        return new NodeStatus(
+                name(),
+                word,
+                term(),
+                leader,
+                explain(leader),
+                members(),
+                log.lastIndex(),
+                applier.commitIndex(),
+                applier.appliedIndex(),
+                snapshots.valid().index(),
+                digest,
+                outputs,
+                inputs);
+    }
+
+    private String explain(String leader) {
+        if (isDiskStuck(platform.nanoTime())) {
+            return "its disk, which is stuck";
+        }
+        if (installer.isBusy()) {
+            return "a snapshot and its untrimmed output from the leader";
+        }
+        if (membership.placeOf(name()) < 0) {
+            return "to be made a member";
+        }
+        if (leader.isEmpty()) {
+            return waitingFor;
+        }
+        if (!store.isAdmitted()) {
+            return "readmission by " + leader;
+        }
+        if (agreement.isDisputed()) {
+            return "a majority to settle whose state has diverged";
+        }
+        return role instanceof Leader && !isLeading() ? "a majority to confirm its state, or a handover" : "";
+    }
+
+    void onMessage(String from, Link link, PeerMessage message) {
+        if (stopping) {
+            return;
+        }
+        if (message instanceof PeerMessage.Append append) {
+            if (accept(link, append.term())) {
+                ((Follower) role).onAppend(from, link, append);
+            }
+        } else if (message instanceof PeerMessage.Ack ack) {
+            if (observe(ack.term()) && role instanceof Leader leader) {
+                leader.onAck(from, ack);
+            }
+        } else if (message instanceof PeerMessage.Mismatch mismatch) {
+            if (observe(mismatch.term()) && role instanceof Leader leader) {
+                leader.onMismatch(from, mismatch);
+            }
+        } else if (message instanceof PeerMessage.AskVote ask) {
+            voter.onAsk(from, link, ask);
+        } else if (message instanceof PeerMessage.Vote vote) {
+            observe(vote.term());
+            if (role instanceof Candidate candidate) {
+                candidate.onVote(from, vote);
+            }
+        } else if (message instanceof PeerMessage.Digest digest) {
+            agreement.record(from, digest.index(), digest.digest());
+        } else if (message instanceof PeerMessage.TakeOver takeOver) {
+            if (takeOver.term() == term() && role instanceof Follower && canCampaign(platform.nanoTime())) {
+                campaign(true);
+            }
+        } else if (message instanceof PeerMessage.OfferSnapshot offer) {
+            if (accept(link, offer.term())) {
+                ((Follower) role).onOffer(from, link, offer);
+            }
+        } else {
+            installer.onMessage(link, message);
+        }
+    }
+
+    void onConnected(String name) {
+        if (role instanceof Leader leader) {
+            leader.onConnected(name);
+        }
+    }
+
+    /** Adopts a higher term. Returns whether the term is the current one. */
+    boolean observe(long term) {
+        if (term > term()) {
+            if (role instanceof Leader) {
+                platform.log("stepping down, because term " + term + " has begun");
+            }
+            enterTerm(term, "");
+            follow(electionWaitNs());
+        }
+        return term == term();
+    }
+
+    /** Whether a message that claims to lead this term is to be followed. A stale leader is told so. */
+    private boolean accept(Link link, long term) {
+        if (!observe(term)) {
+            peers.reply(link, new PeerMessage.Mismatch(term(), -1, 0, 0));
+            return false;
+        }
+        if (role instanceof Leader) {
+            throw new IllegalStateException("term " + term + " has two leaders");
+        }
+        if (role instanceof Candidate) {
+            follow(electionWaitNs());
+        }
+        return true;
+    }
+
+    void enterTerm(long term, String votedFor) {
+        store.vote(term, votedFor);
+        leaderlessTerms++;
+    }
+
+    void follow(long waitNs) {
+        role = new Follower(this, waitNs);
+    }
+
+    void campaign(boolean skipPreVote) {
+        Candidate candidate = new Candidate(this);
+        role = candidate;
+        if (skipPreVote) {
+            candidate.stand();
+        }
+    }
+
+    void lead(Map<String, PeerMessage.Standing> unanimous) {
+        platform.log("elected in term " + term() + (unanimous.isEmpty() ? "" : " by all members"));
+        if (!store.isAdmitted()) {
+            store.admit(name());
+        }
+        role = new Leader(this, unanimous);
+        onLeaderFound();
+    }
+
+    void stepDown(String reason) {
+        platform.log("stepping down, because " + reason);
+        follow(electionWaitNs());
+    }
+
+    void onCampaignLost(String cause) {
+        waitingFor = cause;
+        follow(1 + platform.random().nextLong(settings.heartbeatNs()));
+    }
+
+    void onLeaderFound() {
+        leaderlessTerms = 0;
+        forced = false;
+        waitingFor = "a leader";
+    }
+
+    /** Doubles with each term that found no leader, so that a slow disk or network still elects one. */
+    long electionWaitNs() {
+        long waitNs = settings.electionTimeoutNs() << Math.min(Math.max(0, leaderlessTerms - 1), 4);
+        return waitNs + platform.random().nextLong(waitNs / 2);
+    }
+
+    boolean canCampaign(long nowNs) {
+        return !installer.isBusy() && !isDiskStuck(nowNs) && membership.placeOf(name()) >= 0;
+    }
+
+    boolean isDiskStuck(long nowNs) {
+        return store.syncAgeNs(nowNs) > settings.stuckDiskNs();
+    }
+
+    boolean isForced() {
+        return forced;
+    }
+
+    Role role() {
+        return role;
+    }
+
+    PeerMessage.Standing standing() {
+        return new PeerMessage.Standing(incarnation, store.isAdmitted(), store.lostData());
+    }
+
+    long append(long term, long timeMs, int type, DirectBuffer payload) {
+        long index = store.append(term, timeMs, type, payload);
+        membership.onAppend(log.entry(index));
+        return index;
+    }
+
+    void cutAfter(long index) {
+        store.cutAfter(index);
+        membership.cutAfter(index);
+    }
+
+    private String force() {
+        if (role instanceof Leader
+                || (role instanceof Follower follower
+                        && follower.hasLiveLeader(platform.nanoTime())
+                        && store.isAdmitted())) {
+            return "the group has a leader, and " + name() + " is admitted";
+        }
+        platform.log("admitted by force, with entries through " + log.lastIndex());
+        forced = true;
+        store.admit(name());
+        return "";
+    }
+
+    private void stopDiverged() {
+        if (!stopping) {
+            stopping = true;
+            snapshots.discard(() -> {
+                throw new DivergedException(name(), agreement.contradictedIndex());
+            });
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.protocol.Checksum;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A snapshot on disk: its head, then the image in chunks. Each has a length and a running checksum; the last is empty. */
+final class SnapshotFile {
+    static final String VALID = "snapshot";
+    static final String PARTIAL = "snapshot.partial";
+    static final String DAMAGED = "damaged-snapshot";
+    static final int CHUNK_BYTES = 256 << 10;
+
+    private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+    private static final Envelope<Snapshot> HEAD = new Envelope<>(Snapshot.class);
+
+    private SnapshotFile() {}
+
+    /** The file is cut short or fails a checksum, as opposed to the disk refusing to read it. */
+    static final class DamagedException extends IOException {
+        DamagedException(long position) {
+            super("the snapshot is damaged at byte " + position);
+        }
+    }
+
+    static Image headOf(Snapshot snapshot) {
+        return Image.of(HEAD.seal(snapshot));
+    }
+
+    /** Reads a file into the state machine, which keeps its old state if this throws. */
+    static Snapshot restore(Disk disk, String name, Settings settings, StateMachine machine) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            Chunks chunks = new Chunks(file);
+            chunks.next();
+            Snapshot head = HEAD.open(new UnsafeBuffer(chunks.chunk, 0, chunks.chunk.limit()), 0);
+            if (head == null) {
+                throw new DamagedException(0);
+            }
+            ForeignDataException.check(head.owner(), settings.groupStamp());
+            chunks.next();
+            machine.restore(chunks);
+            return head;
+        }
+    }
+
+    /** Frames chunks for one file. */
+    static final class Framer {
+        private final ByteBuffer chunk;
+        private int checksum;
+
+        Framer(int chunkBytes) {
+            chunk = ByteBuffer.allocate(PREFIX_BYTES + chunkBytes);
+        }
+
+        /** Room for the next chunk's bytes. */
+        ByteBuffer begin() {
+            return chunk.clear().position(PREFIX_BYTES).slice();
+        }
+
+        ByteBuffer end(int length) {
+            checksum = Checksum.extend(checksum, new UnsafeBuffer(chunk), PREFIX_BYTES, length);
+            return chunk.putInt(0, length)
+                    .putInt(Integer.BYTES, checksum)
+                    .position(0)
+                    .limit(PREFIX_BYTES + length);
+        }
+    }
+
+    private static final class Chunks extends InputStream {
+        private final Disk.File file;
+        private final ByteBuffer chunk;
+        private long position;
+        private int checksum;
+
+        Chunks(Disk.File file) throws IOException {
+            this.file = file;
+            this.chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, file.size()));
+        }
+
+        void next() throws IOException {
+            ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+            file.read(position, prefix);
+            int length = prefix.getInt(0);
+            if (prefix.hasRemaining() || length < 0 || length > chunk.capacity()) {
+                throw new DamagedException(position);
+            }
+            file.read(position + PREFIX_BYTES, chunk.clear().limit(length));
+            checksum = Checksum.extend(checksum, new UnsafeBuffer(chunk), 0, length);
+            boolean earlyEnd = length == 0 && position + PREFIX_BYTES != file.size();
+            if (chunk.hasRemaining() || checksum != prefix.getInt(Integer.BYTES) || earlyEnd) {
+                throw new DamagedException(position);
+            }
+            chunk.flip();
+            position += PREFIX_BYTES + length;
+        }
+
+        private boolean fill() throws IOException {
+            if (!chunk.hasRemaining() && chunk.limit() > 0) {
+                next();
+            }
+            return chunk.hasRemaining();
+        }
+
+        @Override
+        public int read() throws IOException {
+            return fill() ? chunk.get() & 0xFF : -1;
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            if (length > 0 && !fill()) {
+                return -1;
+            }
+            int count = Math.min(length, chunk.remaining());
+            chunk.get(into, offset, count);
+            return count;
+        }
+    }
+}

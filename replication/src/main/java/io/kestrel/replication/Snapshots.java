@@ -1,0 +1,186 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import io.kestrel.protocol.Member;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes this node's snapshots and serves the valid one to peers. A snapshot becomes valid, by a rename, only after all
+ * output up to it is on disk.
+ */
+final class Snapshots {
+    private final Platform platform;
+    private final Settings settings;
+    private final Disk disk;
+    private final Worker worker;
+    private final StateMachine machine;
+    private Snapshot valid = Snapshot.NONE;
+    private boolean readingImage;
+
+    /** Identifies the one job that may write the partial file. Replacing it cancels that job. */
+    private @Nullable Object owner;
+
+    /** The ID of the file under the valid name. Used only by the worker. */
+    private long idOnDisk;
+
+    Snapshots(Platform platform, Settings settings, Disk disk, StateMachine machine) throws IOException {
+        this.platform = platform;
+        this.settings = settings;
+        this.disk = disk;
+        this.worker = platform.worker("snapshots");
+        this.machine = machine;
+        if (disk.list().contains(SnapshotFile.VALID)) {
+            try {
+                valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine);
+                idOnDisk = valid.id();
+            } catch (SnapshotFile.DamagedException e) {
+                platform.log(String.valueOf(e.getMessage()));
+                disk.rename(SnapshotFile.VALID, SnapshotFile.DAMAGED);
+            }
+        }
+    }
+
+    Snapshot valid() {
+        return valid;
+    }
+
+    boolean isBusy() {
+        return owner != null;
+    }
+
+    boolean isReadingImage() {
+        return readingImage;
+    }
+
+    /** Snapshots the machine as it is now. */
+    void take(long index, long term, long timeMs, List<Member> members) {
+        Snapshot snapshot =
+                new Snapshot(settings.groupStamp(), platform.random().nextLong(), index, term, timeMs, members);
+        Partial partial = begin();
+        int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
+        SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
+        Image image = machine.image();
+        readingImage = true;
+        copy(
+                SnapshotFile.headOf(snapshot),
+                framer,
+                partial,
+                () -> copy(image, framer, partial, () -> {
+                    readingImage = false;
+                    framer.begin();
+                    partial.append(
+                            framer.end(0),
+                            () -> partial.validate(snapshot, () -> platform.log("took a snapshot at " + index)));
+                }));
+    }
+
+    private static void copy(Image image, SnapshotFile.Framer framer, Partial partial, Runnable done) {
+        ByteBuffer room = framer.begin();
+        boolean more = image.writeTo(room);
+        Runnable next = more ? () -> copy(image, framer, partial, done) : done;
+        partial.append(room.position() == 0 ? ByteBuffer.allocate(0) : framer.end(room.position()), next);
+    }
+
+    /** Starts a new partial file, cancelling whatever was writing the last. */
+    Partial begin() {
+        Partial partial = new Partial();
+        owner = partial;
+        worker.run(() -> disk.delete(SnapshotFile.PARTIAL), () -> {});
+        return partial;
+    }
+
+    /** Reads a piece of the valid snapshot. The piece is empty at the end, and absent if that snapshot is gone. */
+    void read(long id, long offset, Consumer<Optional<DirectBuffer>> done) {
+        worker.call(
+                () -> {
+                    if (id != idOnDisk || !disk.list().contains(SnapshotFile.VALID)) {
+                        return Optional.empty();
+                    }
+                    try (Disk.File file = disk.open(SnapshotFile.VALID)) {
+                        ByteBuffer piece = ByteBuffer.allocate(
+                                (int) Math.max(0, Math.min(SnapshotFile.CHUNK_BYTES, file.size() - offset)));
+                        file.read(offset, piece);
+                        return Optional.<DirectBuffer>of(new UnsafeBuffer(piece, 0, piece.position()));
+                    }
+                },
+                done);
+    }
+
+    /** Sets the valid snapshot aside, so that a restart cannot bring back a state that has diverged. */
+    void discard(Runnable done) {
+        owner = new Object();
+        worker.run(
+                () -> {
+                    if (disk.list().contains(SnapshotFile.VALID)) {
+                        disk.rename(SnapshotFile.VALID, SnapshotFile.DAMAGED);
+                        disk.syncFolder();
+                    }
+                },
+                done);
+    }
+
+    /** A snapshot on its way to the disk. Once it is cancelled, its callbacks stop. */
+    final class Partial {
+        private long size;
+
+        long size() {
+            return size;
+        }
+
+        /** Each piece is synced on its own, so that the log's syncs never queue behind a whole snapshot. */
+        void append(ByteBuffer bytes, Runnable done) {
+            long position = size;
+            size += bytes.remaining();
+            worker.run(
+                    () -> {
+                        try (Disk.File file = disk.create(SnapshotFile.PARTIAL)) {
+                            file.write(position, bytes);
+                            file.sync();
+                        }
+                    },
+                    ifCurrent(done));
+        }
+
+        Snapshot restore() throws IOException {
+            return SnapshotFile.restore(disk, SnapshotFile.PARTIAL, settings, machine);
+        }
+
+        void validate(Snapshot snapshot, Runnable done) {
+            machine.makeDurable(ifCurrent(() -> worker.run(
+                    () -> {
+                        disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
+                        disk.syncFolder();
+                        idOnDisk = snapshot.id();
+                    },
+                    () -> {
+                        valid = snapshot;
+                        ifCurrent(() -> {
+                                    owner = null;
+                                    done.run();
+                                })
+                                .run();
+                    })));
+        }
+
+        void cancel() {
+            ifCurrent(() -> owner = null).run();
+        }
+
+        private Runnable ifCurrent(Runnable action) {
+            return () -> {
+                if (this.equals(owner)) {
+                    action.run();
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.kestrel.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.agrona.DirectBuffer;
+
+/** What a group replicates. All calls are on the loop. */
+public interface StateMachine {
+    /** Applies a committed command, whose bytes are valid only during the call. */
+    void apply(long index, long timeMs, DirectBuffer command);
+
+    /** Equal on all replicas that have applied the same commands. */
+    long digest();
+
+    Image image();
+
+    /** Runs {@code done} once all output so far is on this node's disk, so that the log behind it may go. */
+    void makeDurable(Runnable done);
+
+    /** Replaces the state with an image, or throws and keeps the old state. */
+    void restore(InputStream image) throws IOException;
+}

@@ -1,0 +1,199 @@
+package io.kestrel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The log and the ballot, and how much of them is on disk. Nothing is promised to a peer before it is. */
+final class Store {
+    private record Piece(String file, boolean first, int position, ByteBuffer bytes) {}
+
+    final Log log;
+
+    private final Platform platform;
+    private final Disk disk;
+    private final Worker worker;
+    private final Witness witness;
+    private final Slots slots;
+    private List<Runnable> waiting = new ArrayList<>();
+
+    private Ballot ballot;
+    private Ballot syncedBallot;
+    private boolean admitted;
+    private long syncedIndex;
+    private long syncedSerial;
+
+    /** The serial of the last ballot handed to the disk. The next one goes to the other slot. */
+    private long flushedSerial = -1;
+
+    private boolean syncing;
+    private long syncingIndex;
+    private long syncStartNs;
+
+    /** Used only by the worker. */
+    private Disk.@Nullable File openFile;
+
+    Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
+        this.platform = platform;
+        this.disk = disk;
+        this.worker = platform.worker("log");
+        this.witness = witness;
+        this.slots = slots;
+        this.log = log;
+        this.ballot = ballot;
+        this.syncedBallot = ballot;
+        this.admitted = admitted;
+        this.syncedIndex = log.lastIndex();
+        testify();
+    }
+
+    long term() {
+        return ballot.term();
+    }
+
+    String votedFor() {
+        return ballot.votedFor();
+    }
+
+    boolean lostData() {
+        return ballot.lostData();
+    }
+
+    /** Whether this node has provably forgotten nothing, so that its votes and acknowledgements count. */
+    boolean isAdmitted() {
+        return admitted;
+    }
+
+    long syncedIndex() {
+        return syncedIndex;
+    }
+
+    /** How long the sync in progress has taken. */
+    long syncAgeNs(long nowNs) {
+        return syncing ? nowNs - syncStartNs : 0;
+    }
+
+    void vote(long term, String votedFor) {
+        change(term, votedFor, ballot.lostData());
+    }
+
+    /** Admits the node once it has durably given away its vote in this term, which it may have cast and forgotten. */
+    void admit(String leader) {
+        change(term(), votedFor().isEmpty() ? leader : votedFor(), false);
+        whenSynced(() -> {
+            admitted = true;
+            testify();
+        });
+    }
+
+    /** Runs an action once everything so far is on disk. */
+    void whenSynced(Runnable action) {
+        waiting.add(action);
+    }
+
+    long append(long term, long timeMs, int type, DirectBuffer payload) {
+        return log.append(term, timeMs, type, syncedIndex, payload);
+    }
+
+    void cutAfter(long index) {
+        log.cutAfter(index);
+        syncedIndex = Math.min(syncedIndex, index);
+        syncingIndex = Math.min(syncingIndex, index);
+        testify();
+    }
+
+    /** Goes on after a snapshot that is already on disk. */
+    void restartAfter(long index, long term) {
+        log.restartAfter(index, term);
+        syncedIndex = index;
+        syncingIndex = index;
+        testify();
+    }
+
+    void compactThrough(long index) {
+        log.compactThrough(Math.min(index, syncedIndex), syncedSerial);
+    }
+
+    /** Starts a sync of whatever has arrived, unless one is under way. */
+    void flush() {
+        slots.poll();
+        if (syncing || (log.isFlushed() && ballot.equals(syncedBallot) && waiting.isEmpty())) {
+            return;
+        }
+        List<Piece> pieces = new ArrayList<>(1);
+        long serial = syncedSerial;
+        for (Segment segment : log.unflushed()) {
+            if (segment.flushed < segment.end()) {
+                ByteBuffer bytes = segment.slot.memory().slice(segment.flushed, segment.end() - segment.flushed);
+                pieces.add(new Piece(segment.slot.file(), segment.flushed == 0, segment.flushed, bytes));
+                segment.flushed = segment.end();
+            }
+            serial = segment.header.serial();
+        }
+        Ballot next = ballot;
+        boolean newBallot = !next.equals(syncedBallot);
+        long nextSerial = serial;
+        List<Runnable> actions = waiting.isEmpty() ? List.of() : waiting;
+        if (!actions.isEmpty()) {
+            waiting = new ArrayList<>();
+        }
+        syncing = true;
+        syncingIndex = log.lastIndex();
+        syncStartNs = platform.nanoTime();
+        flushedSerial = next.serial();
+        worker.run(() -> write(newBallot ? next : null, pieces), () -> {
+            syncing = false;
+            syncedBallot = next;
+            syncedIndex = syncingIndex;
+            syncedSerial = nextSerial;
+            testify();
+            actions.forEach(Runnable::run);
+        });
+    }
+
+    private void change(long term, String votedFor, boolean lostData) {
+        if (term != term() || !votedFor.equals(votedFor()) || lostData != lostData()) {
+            ballot = new Ballot(
+                    ballot.owner(), Math.max(flushedSerial, syncedBallot.serial()) + 1, term, votedFor, lostData);
+        }
+    }
+
+    private void testify() {
+        if (admitted) {
+            witness.write(syncedBallot, syncedIndex, log.termAt(syncedIndex));
+        }
+    }
+
+    private void write(@Nullable Ballot newBallot, List<Piece> pieces) throws IOException {
+        try {
+            if (newBallot != null) {
+                newBallot.write(disk);
+            }
+            for (Piece piece : pieces) {
+                if (piece.first) {
+                    if (openFile != null) {
+                        openFile.close();
+                    }
+                    openFile = disk.create(piece.file);
+                }
+                requireNonNull(openFile).write(piece.position, piece.bytes);
+                openFile.sync();
+                if (piece.first) {
+                    disk.syncFolder();
+                }
+            }
+        } catch (IOException e) {
+            // The page cache may now show bytes that the disk does not hold.
+            witness.withdraw();
+            throw e;
+        }
+    }
+}
