@@ -26,6 +26,49 @@ public final class Kestrel {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // Running a cluster
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            StartCommand.class,
+            StopCommand.class,
+            NodeCommand.class,
+            SyncCommand.class,
+            TailCommand.class,
+            // Separate hosts
+            CreateCommand.class,
+            FormatCommand.class,
+            SetupCommand.class,
+            // Funds
+            FundsCommands.Deposit.class,
+            FundsCommands.Withdraw.class,
+            FundsCommands.Balances.class,
+            FundsCommands.Orders.class,
+            // Listings
+            ListingCommands.Instruments.class,
+            ListingCommands.AddInstrument.class,
+            ListingCommands.Accounts.class,
+            ListingCommands.AddAccounts.class,
+            // Restrictions
+            TradingCommands.Halt.class,
+            TradingCommands.CancelOnly.class,
+            TradingCommands.Resume.class,
+            TradingCommands.StopAccount.class,
+            TradingCommands.ResumeAccount.class,
+            TradingCommands.Limits.class,
+            // Access
+            KeyCommands.Issue.class,
+            KeyCommands.Revoke.class,
+            KeyCommands.History.class,
+            ConsumerCommands.Register.class,
+            ConsumerCommands.Retire.class,
+            // Maintenance
+            MaintenanceCommands.Handover.class,
+            MaintenanceCommands.Restart.class,
+            MaintenanceCommands.AwaitReady.class,
+            MaintenanceCommands.Snapshot.class,
+            MaintenanceCommands.ReplaceDisk.class,
+            MaintenanceCommands.Members.class,
+            MaintenanceCommands.ForceAdmission.class,
             CommandLine.HelpCommand.class);
 
     private Kestrel() {}

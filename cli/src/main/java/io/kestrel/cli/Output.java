@@ -6,6 +6,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
@@ -17,13 +18,16 @@ final class Output implements Closeable {
             new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8), 1 << 16);
 
     /** Writes one CSV row. */
-    void row(Object... fields) throws IOException {
-        out.append(Arrays.stream(fields).map(Output::csv).collect(Collectors.joining(",")))
-                .append('\n');
+    void row(Object... fields) {
+        text(Arrays.stream(fields).map(Output::csv).collect(Collectors.joining(",", "", "\n")));
     }
 
-    void text(CharSequence lines) throws IOException {
-        out.append(lines);
+    void text(CharSequence lines) {
+        try {
+            out.append(lines);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void flush() throws IOException {

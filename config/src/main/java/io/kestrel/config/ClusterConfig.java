@@ -3,6 +3,8 @@ package io.kestrel.config;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Streams;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One cluster, as its file describes it.
@@ -30,7 +32,7 @@ public record ClusterConfig(
     public List<Member> members(String group) {
         return nodes.stream()
                 .filter(node -> node.group().equals(group))
-                .map(node -> new Member(node.name(), node.address()))
+                .map(NodeConfig::member)
                 .toList();
     }
 
@@ -41,6 +43,23 @@ public record ClusterConfig(
                 .filter(group -> group.startsWith(kind + "-"))
                 .distinct()
                 .count();
+    }
+
+    /** The names of the replicated groups, in the file's order. */
+    public List<String> replicatedGroups() {
+        return nodes.stream()
+                .filter(NodeConfig::isReplica)
+                .map(NodeConfig::group)
+                .distinct()
+                .toList();
+    }
+
+    /** The streams that go to the bus. */
+    public List<String> publishedStreams() {
+        return Stream.concat(
+                        IntStream.rangeClosed(1, groups("matching")).mapToObj(Streams::results),
+                        IntStream.rangeClosed(1, groups("oms")).mapToObj(Streams::trades))
+                .toList();
     }
 
     /** The bus group that carries a stream. */

@@ -1,5 +1,7 @@
 package io.kestrel.config;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -7,7 +9,9 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -76,6 +80,21 @@ public final class ClusterFile {
                         .collect(Collectors.joining());
     }
 
+    /** The text of a file with one more node. Its comments and layout are kept. */
+    public static String withNode(String text, NodeConfig node, Path home) {
+        return text.stripTrailing() + "\n\n" + NodeTable.write(node, home);
+    }
+
+    /** The text of a file without one node's table. The rest is kept as it is. */
+    public static String withoutNode(String text, String name) {
+        return Arrays.stream(text.split("(?m)^(?=[ \\t]*\\[)", -1))
+                .filter(table -> !table.stripLeading().startsWith("[[")
+                        || !name.equals(requireNonNull(Toml.parse(table).getArray("node"))
+                                .getTable(0)
+                                .getString("name")))
+                .collect(Collectors.joining());
+    }
+
     /** Parses {@code HOST:PORT} as the file does. */
     public static Address address(String text) {
         return NodeTable.parseAddress(text)
@@ -93,6 +112,9 @@ public final class ClusterFile {
             if (file.startsWith(node.dataDir()) || node.dataDir().startsWith(file.resolveSibling("secrets"))) {
                 throw section.error("data_dir", "must be apart from this file and the secrets beside it");
             }
+            if (Set.copyOf(node.addresses()).size() < node.addresses().size()) {
+                throw section.error("address", node.name() + " uses one port twice");
+            }
             nodes.forEach(earlier -> checkApart(node, earlier, section));
             nodes.add(node);
         }
@@ -103,8 +125,10 @@ public final class ClusterFile {
         if (node.name().equals(earlier.name())) {
             throw section.error("name", "there is already a node named " + node.name());
         }
-        if (node.address().equals(earlier.address())) {
-            throw section.error("address", earlier.name() + " already listens on " + node.address());
+        for (Address address : node.addresses()) {
+            if (earlier.addresses().contains(address)) {
+                throw section.error("address", earlier.name() + " already listens on " + address);
+            }
         }
         if (node.address().host().equals(earlier.address().host())
                 && (node.dataDir().startsWith(earlier.dataDir())

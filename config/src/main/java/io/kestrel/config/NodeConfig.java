@@ -1,7 +1,10 @@
 package io.kestrel.config;
 
 import io.kestrel.platform.Address;
+import io.kestrel.protocol.Member;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One process. Its group is {@code oms-N}, {@code matching-N}, {@code bus-N}, {@code gateway} or {@code ledger}.
@@ -9,13 +12,39 @@ import java.nio.file.Path;
  * @param heapMib the Java heap of a node that is started in the background
  * @param jdbcUrl a ledger's database, or empty for SQLite in its data folder
  */
-public record NodeConfig(String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl) {
+public record NodeConfig(
+        String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports) {
     public static final String GATEWAY = "gateway";
     public static final String LEDGER = "ledger";
     public static final int DEFAULT_HEAP_MIB = 1024;
 
     public NodeConfig(String name, String group, Address address, Path dataDir) {
         this(name, group, address, dataDir, DEFAULT_HEAP_MIB, "");
+    }
+
+    public NodeConfig(String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl) {
+        this(name, group, address, dataDir, heapMib, jdbcUrl, Ports.NONE);
+    }
+
+    /** Further ports on the node's host, each 0 if its service is off. Only a gateway has FIX and WebSocket. */
+    public record Ports(int fix, int webSocket) {
+        public static final Ports NONE = new Ports(0, 0);
+    }
+
+    /** Everywhere that the node listens. */
+    public List<Address> addresses() {
+        return IntStream.of(address.port(), ports.fix(), ports.webSocket())
+                .filter(port -> port != 0)
+                .mapToObj(port -> new Address(address.host(), port))
+                .toList();
+    }
+
+    public NodeConfig withPorts(Ports others) {
+        return new NodeConfig(name, group, address, dataDir, heapMib, jdbcUrl, others);
+    }
+
+    public Member member() {
+        return new Member(name, address);
     }
 
     /** Whether this is a member of a replicated group. */

@@ -15,7 +15,7 @@ final class NodeTable {
     private NodeTable() {}
 
     static NodeConfig read(Section section) {
-        section.allowing("name", "group", "address", "data_dir", "heap_mib", "jdbc_url");
+        section.allowing("name", "group", "address", "data_dir", "heap_mib", "jdbc_url", "fix_port", "websocket_port");
         String name = section.text("name");
         if (!Streams.isValidName(name)) {
             throw section.error("name", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
@@ -35,7 +35,20 @@ final class NodeTable {
                 address,
                 section.path("data_dir", "data/" + name),
                 (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
-                section.text("jdbc_url", ""));
+                section.text("jdbc_url", ""),
+                new NodeConfig.Ports(
+                        gatewayPort(section, "fix_port", group), gatewayPort(section, "websocket_port", group)));
+    }
+
+    private static int gatewayPort(Section section, String key, String group) {
+        if (section.has(key) && !group.equals(NodeConfig.GATEWAY)) {
+            throw section.error(key, "only a gateway has this port");
+        }
+        return (int) section.number(key, 0, 65_535, 0);
+    }
+
+    private static String portLine(String key, int port) {
+        return port == 0 ? "" : key + " = " + port + "\n";
     }
 
     static Optional<Address> parseAddress(String text) {
@@ -59,6 +72,8 @@ final class NodeTable {
                                 + node.address().port())
                 + ClusterFile.line("data_dir", dataDir.toString())
                 + "heap_mib = " + node.heapMib() + "\n"
+                + portLine("fix_port", node.ports().fix())
+                + portLine("websocket_port", node.ports().webSocket())
                 + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()));
     }
 }

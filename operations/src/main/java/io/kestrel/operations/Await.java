@@ -2,11 +2,13 @@ package io.kestrel.operations;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
-/** Polls for a condition, on a thread that may block. */
+/** Polls, on a thread that may block: often at first, and less often as the wait goes on. */
 public final class Await {
-    private static final long POLL_NS = 10_000_000;
+    private static final long FIRST_POLL_NS = 2_000_000;
+    private static final long LAST_POLL_NS = 100_000_000;
 
     private Await() {}
 
@@ -16,16 +18,30 @@ public final class Await {
         boolean holds() throws IOException;
     }
 
+    /** A search that may need files or the network. */
+    @FunctionalInterface
+    public interface Search<T> {
+        Optional<T> find() throws IOException;
+    }
+
     /** Whether the condition came to hold in time. */
     public static boolean until(Duration timeout, Condition condition) throws IOException {
+        return value(timeout, () -> condition.holds() ? Optional.of(true) : Optional.empty())
+                .isPresent();
+    }
+
+    /** The first thing found, or nothing once the time is up. */
+    public static <T> Optional<T> value(Duration timeout, Search<T> search) throws IOException {
         long startNs = System.nanoTime();
-        while (!condition.holds()) {
-            if (System.nanoTime() - startNs > timeout.toNanos()
+        while (true) {
+            Optional<T> found = search.find();
+            long waitedNs = System.nanoTime() - startNs;
+            if (found.isPresent()
+                    || waitedNs > timeout.toNanos()
                     || Thread.currentThread().isInterrupted()) {
-                return false;
+                return found;
             }
-            LockSupport.parkNanos(POLL_NS);
+            LockSupport.parkNanos(Math.min(FIRST_POLL_NS + waitedNs / 8, LAST_POLL_NS));
         }
-        return true;
     }
 }

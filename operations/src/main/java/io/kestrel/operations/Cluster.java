@@ -1,18 +1,41 @@
 package io.kestrel.operations;
 
+import io.kestrel.client.Bus;
+import io.kestrel.client.Connections;
+import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Keys;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster as an operator holds it: its file, the secrets beside the file, and the nodes on this machine. */
-public final class Cluster {
+public final class Cluster implements AutoCloseable {
+    private static final Identity OPERATOR = new Identity(Scope.ADMIN, "operator", 1);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
     private final Path file;
     private final ClusterConfig config;
+    private final Secrets secrets;
+    private final @Nullable Key givenKey;
+    private @Nullable Keys keys;
+    private @Nullable Connections connections;
+    private @Nullable Bus bus;
 
-    private Cluster(Path file, ClusterConfig config) {
-        this.file = file;
-        this.config = config;
+    private Cluster(Path file, @Nullable Key givenKey) throws IOException {
+        this.file = file.toAbsolutePath().normalize();
+        this.config = ClusterFile.read(this.file);
+        this.secrets = new Secrets(this.file);
+        this.givenKey = givenKey;
     }
 
     /** The file of the local cluster in a folder. */
@@ -20,21 +43,138 @@ public final class Cluster {
         return dir.resolve("cluster.toml").toAbsolutePath().normalize();
     }
 
+    /** Acts with an admin key made from the cluster's secret. */
     public static Cluster open(Path file) throws IOException {
-        return new Cluster(file.toAbsolutePath().normalize(), ClusterFile.read(file));
+        return new Cluster(file, null);
+    }
+
+    /** Acts with the key in a file, and so needs no cluster secret. */
+    public static Cluster open(Path file, Path keyFile) throws IOException {
+        return new Cluster(file, Secrets.readKey(keyFile));
+    }
+
+    /** Makes a local cluster in a folder, with every node formatted and none started. */
+    public static Cluster create(Path dir, Layout layout) throws IOException {
+        Creation.local(fileIn(dir), layout);
+        return open(fileIn(dir));
+    }
+
+    /** The same cluster, as its file describes it now. */
+    public Cluster reopen() throws IOException {
+        return new Cluster(file, givenKey);
+    }
+
+    public Path file() {
+        return file;
     }
 
     public ClusterConfig config() {
         return config;
     }
 
+    public Secrets secrets() {
+        return secrets;
+    }
+
+    public synchronized Key key(Identity identity) {
+        if (keys == null) {
+            try {
+                keys = secrets.keys();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return keys.issue(identity);
+    }
+
+    /** An account's first key. */
+    public Key tradeKey(int account) {
+        return key(new Identity(Scope.TRADE, Integer.toString(account), 1));
+    }
+
+    /** The key that {@link #connections} uses. */
+    public Key adminKey() {
+        return givenKey == null ? key(OPERATOR) : givenKey;
+    }
+
+    public synchronized Connections connections() {
+        if (connections == null) {
+            connections = new Connections(adminKey(), secrets.clientTls());
+        }
+        return connections;
+    }
+
+    public synchronized Bus bus() {
+        if (bus == null) {
+            bus = busOver(connections());
+        }
+        return bus;
+    }
+
+    /** The bus that the file names, reached with some other key. The caller closes it. */
+    public Bus busOver(Connections through) {
+        return through.bus(stream -> config.members(config.busOf(stream)));
+    }
+
+    public NodeClient node(String name) {
+        return connections().node(config.node(name).member());
+    }
+
+    /** The same, but only for a member of a replicated group. */
+    public NodeClient replica(String name) {
+        if (!config.node(name).isReplica()) {
+            throw new IllegalArgumentException(name + " is not a replica");
+        }
+        return node(name);
+    }
+
+    public Venue venue() {
+        return new Venue(config, connections());
+    }
+
     public NodeProcess process(String node) {
         return new NodeProcess(file, config.node(node));
+    }
+
+    /** The nodes whose addresses belong to this machine. */
+    public List<NodeProcess> localProcesses() throws IOException {
+        List<NodeProcess> local = new ArrayList<>();
+        for (NodeConfig node : config.nodes()) {
+            if (Ports.isLocal(node)) {
+                local.add(process(node.name()));
+            }
+        }
+        return local;
+    }
+
+    public ClusterStatus status() throws IOException {
+        return status(STATUS_TIMEOUT);
+    }
+
+    /** Asks all nodes at once. One that has not answered in time is unreachable. */
+    public ClusterStatus status(Duration timeout) throws IOException {
+        return new Survey(this).take(timeout);
+    }
+
+    /** Starts every stopped node on this machine, runs the setup, and returns when the cluster can trade. */
+    public ClusterStatus up() throws IOException {
+        return new Startup(this).run();
     }
 
     /** Stops every node on this machine and keeps the data. */
     public void down() throws IOException {
         NodeProcess.stop(
                 config.nodes().stream().map(node -> process(node.name())).toList());
+    }
+
+    /** Closes the connections. The nodes keep running. */
+    @Override
+    public synchronized void close() {
+        if (bus != null) {
+            bus.close();
+        }
+        if (connections != null) {
+            connections.close();
+        }
     }
 }

@@ -39,7 +39,11 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams) {
 
         /** Whether the node is doing its job: leading, following or serving. */
         public boolean isHealthy() {
-            return leads() || role.equals("follower") || role.equals("serving");
+            return leads() || role.equals("follower") || (role.equals("serving") && note.isEmpty());
+        }
+
+        public String summary() {
+            return name() + " is " + role + (note.isEmpty() ? "" : ": " + note);
         }
     }
 

@@ -4,10 +4,14 @@ import io.kestrel.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** How Kestrel starts Java processes. Every flag that a node runs with is here. */
 public final class Jvm {
+    /** State is outside the heap, where only the C library can ask for huge pages. */
+    public static final Map<String, String> NODE_ENVIRONMENT = Map.of("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+
     private static final String MAIN_CLASS = "io.kestrel.cli.Kestrel";
 
     private static final List<String> COMMON_FLAGS = List.of(

@@ -136,7 +136,7 @@ public final class Layout {
             groupByName.put("gateway-" + i, NodeConfig.GATEWAY);
         }
         groupByName.put("ledger-1", NodeConfig.LEDGER);
-        within("--port", port, 1, 65_536 - groupByName.size());
+        within("--port", port, 1, 65_536 - groupByName.size() - 2 * gatewayCount());
 
         List<NodeConfig> nodes = new ArrayList<>();
         int heapMib = heapMib(groupByName.size());
@@ -147,6 +147,13 @@ public final class Layout {
                 home.resolve("data").resolve(name),
                 heapMib,
                 "")));
+        int nextPort = port + nodes.size();
+        for (int i = 0; i < nodes.size(); i++) {
+            if (nodes.get(i).group().equals(NodeConfig.GATEWAY)) {
+                nodes.set(i, nodes.get(i).withPorts(new NodeConfig.Ports(nextPort, nextPort + 1)));
+                nextPort += 2;
+            }
+        }
         return new ClusterConfig(UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes);
     }
 

@@ -56,6 +56,11 @@ public final class NodeProcess {
         return pid().isPresent();
     }
 
+    /** Whether the node has ever been started from this cluster file. */
+    boolean hasRunHere() {
+        return pidFile.exists();
+    }
+
     /** Starts the node in the background unless it is running, and returns its pid without waiting for it. */
     public long start() throws IOException {
         return start(List.of(), Map.of());
@@ -106,7 +111,11 @@ public final class NodeProcess {
     /** Stops the processes, frozen or not, and returns when they have gone. */
     public static void stop(List<NodeProcess> processes) throws IOException {
         for (NodeProcess process : processes) {
-            process.handle().ifPresent(ProcessHandle::destroy);
+            process.handle().ifPresent(handle -> {
+                if (PidFile.isFrozen(handle.pid()) || !handle.destroy()) {
+                    handle.destroyForcibly();
+                }
+            });
         }
         long deadlineNs = System.nanoTime() + GRACE.toNanos();
         for (NodeProcess process : processes) {
@@ -140,6 +149,7 @@ public final class NodeProcess {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log().toFile()));
+        builder.environment().putAll(Jvm.NODE_ENVIRONMENT);
         builder.environment().putAll(environment);
         long pid = builder.start().pid();
         pidFile.record(pid);

@@ -45,19 +45,29 @@ final class PidFile {
         return birthOf(pid).filter(lines.get(1)::equals).isPresent() ? OptionalLong.of(pid) : OptionalLong.empty();
     }
 
+    boolean exists() {
+        return Files.exists(file);
+    }
+
+    static boolean isFrozen(long pid) {
+        return stat(pid).filter(fields -> fields[STATE].equals("T")).isPresent();
+    }
+
     private static Optional<String> birthOf(long pid) throws IOException {
-        String stat;
+        String boot =
+                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        // A zombie holds its sockets and files until its last thread has gone.
+        return stat(pid)
+                .filter(fields -> !"ZX".contains(fields[STATE]) || Integer.parseInt(fields[THREADS]) > 1)
+                .map(fields -> boot + " " + fields[START_TICKS]);
+    }
+
+    private static Optional<String[]> stat(long pid) {
         try {
-            stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+            return Optional.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
         } catch (IOException gone) {
             return Optional.empty();
         }
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-        // A zombie holds its sockets and files until its last thread has gone.
-        if ("ZX".contains(fields[STATE]) && Integer.parseInt(fields[THREADS]) <= 1) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip() + " " + fields[START_TICKS]);
     }
 }

@@ -2,21 +2,34 @@ package io.kestrel.operations;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Address;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
+import java.net.UnknownHostException;
 
-/** Finds out early, and in the operator's terminal, that a node could not listen. */
+/** Finds out early, and in the operator's terminal, whether a node could listen on this machine. */
 final class Ports {
     private Ports() {}
 
+    static boolean isLocal(NodeConfig node) throws IOException {
+        try {
+            InetAddress host = InetAddress.getByName(node.address().host());
+            return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+        } catch (UnknownHostException elsewhere) {
+            return false;
+        }
+    }
+
     static void requireFree(NodeConfig node) {
-        try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(
-                    new InetSocketAddress(node.address().host(), node.address().port()));
-        } catch (IOException refused) {
-            throw new KestrelException(
-                    node.name() + " cannot listen on " + node.address() + ": " + refused.getMessage());
+        for (Address address : node.addresses()) {
+            try (ServerSocket socket = new ServerSocket()) {
+                socket.bind(new InetSocketAddress(address.host(), address.port()));
+            } catch (IOException refused) {
+                throw new KestrelException(node.name() + " cannot listen on " + address + ": " + refused.getMessage());
+            }
         }
     }
 }

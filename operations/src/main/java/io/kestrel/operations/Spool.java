@@ -37,7 +37,7 @@ public final class Spool implements Closeable {
         out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file), 1 << 16));
     }
 
-    /** Runs on a connection's loop, so a failure is kept for {@link #replay} to throw. */
+    /** Runs on a connection's loop, so a failure is kept for {@link #seal} to throw. */
     public void add(Block block) {
         byte[] messages = new byte[block.messages().capacity()];
         block.messages().getBytes(0, messages);
@@ -51,13 +51,18 @@ public final class Spool implements Closeable {
         }
     }
 
-    public void replay(Sink sink) throws IOException {
+    /** Throws unless every block is held. */
+    public void seal() throws IOException {
         if (failure != null) {
             throw new IOException(
                     "cannot hold the range in " + System.getProperty("java.io.tmpdir") + ": " + failure.getMessage(),
                     failure);
         }
         out.flush();
+    }
+
+    /** Call it after {@link #seal}. */
+    public void replay(Sink sink) throws IOException {
         DataInputStream in =
                 new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0)), 1 << 16));
         for (long i = 0; i < blocks; i++) {

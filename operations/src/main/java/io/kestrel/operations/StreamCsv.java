@@ -22,6 +22,7 @@ public final class StreamCsv {
     private final Trade trade = new Trade();
     private final Request request = new Request();
     private final Report report = new Report();
+    private final StringBuilder out = new StringBuilder();
     private final String columns;
     private final Consumer<StringBuilder> fields;
 
@@ -59,13 +60,15 @@ public final class StreamCsv {
         return "id,prev_id," + columns;
     }
 
-    /** Appends a row for each message of a block, the first of which follows {@code afterId}. */
-    public void appendRows(long afterId, DirectBuffer blockMessages, StringBuilder out) {
+    /** The rows of a block's first {@code limit} messages, which follow {@code afterId}. Valid until the next call. */
+    public CharSequence rows(long afterId, DirectBuffer blockMessages, long limit) {
+        out.setLength(0);
         messages.wrap(blockMessages);
-        for (long id = afterId + 1; messages.nextMessage(message); id++) {
+        for (long id = afterId + 1; id - afterId <= limit && messages.nextMessage(message); id++) {
             fields.accept(out.append(id).append(',').append(id - 1).append(','));
             out.append('\n');
         }
+        return out;
     }
 
     private void result(StringBuilder row) {

@@ -1,0 +1,71 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Setup;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Streams;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that name who must have read a message before it is trimmed. */
+final class ConsumerCommands {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private ConsumerCommands() {}
+
+    abstract static class ConsumerCommand extends ClusterCommand {
+        @Option(names = "--stream", paramLabel = "S", required = true, description = "results-N or trades-N.")
+        String stream;
+
+        @Parameters(paramLabel = "NAME")
+        String name;
+
+        BusCall.Cursors send(Cluster cluster, BusCall call) {
+            if (!cluster.config().publishedStreams().contains(stream)) {
+                throw new IllegalArgumentException("the bus carries "
+                        + String.join(", ", cluster.config().publishedStreams()) + ", and not " + stream);
+            }
+            if (!Streams.isValidName(name)) {
+                throw new IllegalArgumentException(
+                        "a consumer's name is 1 to 64 lower-case letters, digits, dashes and underscores");
+            }
+            return cluster.bus().call(call, TIMEOUT);
+        }
+    }
+
+    @Command(
+            name = "register-consumer",
+            description = "Keep a stream's messages until this consumer has committed them.")
+    static final class Register extends ConsumerCommand {
+        @Override
+        void run(Cluster cluster) {
+            send(cluster, new BusCall.Register(stream, name)).consumers().stream()
+                    .filter(cursor -> cursor.consumer().equals(name))
+                    .forEach(cursor -> System.out.println(name + " holds " + stream + " after ID " + cursor.id()));
+        }
+    }
+
+    @Command(
+            name = "retire-consumer",
+            description = "Stop keeping messages for a consumer. What it has not read may be trimmed.")
+    static final class Retire extends ConsumerCommand {
+        @Override
+        void run(Cluster cluster) {
+            if (Setup.consumers(cluster.config()).contains(new BusCall.Register(stream, name))) {
+                throw new IllegalArgumentException(name + " is part of this cluster, and would lose messages of "
+                        + stream
+                        + (name.equals(NodeConfig.LEDGER) ? "; first remove the ledger from " + cluster.file() : ""));
+            }
+            BusCall.Cursors before = send(cluster, new BusCall.Describe(stream));
+            if (before.consumers().stream()
+                    .noneMatch(cursor -> cursor.consumer().equals(name))) {
+                throw new IllegalArgumentException(stream + " has no consumer named " + name);
+            }
+            send(cluster, new BusCall.Retire(stream, name));
+            System.out.println(name + " no longer holds " + stream);
+        }
+    }
+}

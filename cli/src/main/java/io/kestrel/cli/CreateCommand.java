@@ -1,0 +1,45 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Creation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "create", description = "Write the file, secrets and certificates of a cluster on separate hosts.")
+final class CreateCommand implements Callable<Integer> {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            required = true,
+            description = "The file to write. Secrets go beside it.")
+    private Path file;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "HOST",
+            split = ",",
+            required = true,
+            description = "Nodes are dealt to these hosts in turn.")
+    private List<String> hosts;
+
+    @Mixin
+    private LayoutOptions layout;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfig config = Creation.describe(file, layout.toLayout().hosts(hosts));
+        try (Output out = new Output()) {
+            out.row("node", "address");
+            for (NodeConfig node : config.nodes()) {
+                out.row(node.name(), node.address());
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,118 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Venue;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that move and show accounts' funds and orders. */
+final class FundsCommands {
+    private FundsCommands() {}
+
+    abstract static class Transfer extends ClusterCommand {
+        @Option(names = "--account", paramLabel = "A", required = true)
+        private int account;
+
+        @Option(
+                names = "--asset",
+                paramLabel = "I",
+                required = true,
+                description = "0 is the quote asset; I is what instrument I trades.")
+        private int asset;
+
+        @Option(names = "--amount", paramLabel = "N", required = true, description = "Whole units, above 0.")
+        private long amount;
+
+        @Option(
+                names = "--id",
+                paramLabel = "TEXT",
+                required = true,
+                description = "Your reference. The same one is applied once, however often it is sent.")
+        private String id;
+
+        void move(Cluster cluster, int sign) {
+            if (amount < 1) {
+                throw new IllegalArgumentException("--amount must be above 0, not " + amount);
+            }
+            var movement = new OmsChange.Movement(account, asset, sign * amount);
+            boolean repeated = cluster.venue()
+                    .holderOf(account)
+                    .change(new OmsChange.Transfer(id, List.of(movement)))
+                    .repeated();
+            System.out.println(repeated ? "already done" : "done");
+        }
+    }
+
+    @Command(name = "deposit", description = "Add funds to an account.")
+    static final class Deposit extends Transfer {
+        @Override
+        void run(Cluster cluster) {
+            move(cluster, 1);
+        }
+    }
+
+    @Command(name = "withdraw", description = "Take available funds out of an account.")
+    static final class Withdraw extends Transfer {
+        @Override
+        void run(Cluster cluster) {
+            move(cluster, -1);
+        }
+    }
+
+    @Command(name = "balances", description = "Print balances as CSV.")
+    static final class Balances extends ClusterCommand {
+        @Option(names = "--account", paramLabel = "A", description = "Default: all.")
+        private @Nullable Integer account;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            Venue venue = cluster.venue();
+            List<OmsClient> groups = account == null ? venue.groups() : List.of(venue.holderOf(account));
+            OmsCall.GetBalances range = account == null ? OmsCall.GetBalances.all() : OmsCall.GetBalances.of(account);
+            try (Output out = new Output()) {
+                out.row("account", "asset", "available", "frozen");
+                for (OmsClient group : groups) {
+                    group.balances(
+                            range, held -> out.row(held.account(), held.asset(), held.available(), held.frozen()));
+                }
+            }
+        }
+    }
+
+    @Command(name = "orders", description = "Print an account's open orders as CSV.")
+    static final class Orders extends ClusterCommand {
+        @Option(names = "--account", paramLabel = "A", required = true)
+        private int account;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            OmsClient group = cluster.venue().holderOf(account);
+            try (Output out = new Output()) {
+                out.row("account", "request", "instrument", "side", "price", "open", "filled");
+                long afterRequest = 0;
+                for (boolean more = true; more; ) {
+                    var page = group.query(new OmsCall.GetOpenOrders(account, afterRequest), OmsReply.OpenOrders.class);
+                    for (OmsReply.Order order : page.orders()) {
+                        out.row(
+                                account,
+                                order.request(),
+                                order.instrument(),
+                                order.buy() ? "buy" : "sell",
+                                order.price(),
+                                order.open(),
+                                order.filled());
+                        afterRequest = order.request();
+                    }
+                    more = page.more();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Layout;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The shape of a new cluster, as {@code up} and {@code create} take it. */
+final class LayoutOptions {
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "The first port; the others count up from it. Default: " + Layout.DEFAULT_PORT + ".")
+    private @Nullable Integer port;
+
+    @Option(names = "--instruments", paramLabel = "N", description = "Default: 600.")
+    private @Nullable Integer instruments;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "Default: 40000.")
+    private @Nullable Integer accounts;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Nodes in each group: 3 or 5. Default: 3.")
+    private @Nullable Integer replicas;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Default: 2 to 4, by cores and accounts.")
+    private @Nullable Integer gateways;
+
+    @Option(names = "--matching-groups", paramLabel = "N", description = "Default: 1.")
+    private @Nullable Integer matchingGroups;
+
+    @Option(names = "--oms-groups", paramLabel = "N", description = "Default: 1.")
+    private @Nullable Integer omsGroups;
+
+    @Option(names = "--bus-groups", paramLabel = "N", description = "Default: 1.")
+    private @Nullable Integer busGroups;
+
+    Layout toLayout() {
+        Layout layout = new Layout();
+        choices()
+                .forEach(choice -> Optional.ofNullable(choice.given())
+                        .ifPresent(value -> choice.set().accept(layout, value)));
+        return layout;
+    }
+
+    /** Options describe a cluster, so on an existing one they must be true of it. */
+    void requireAgreement(Cluster cluster) {
+        for (Choice choice : choices()) {
+            int actual = choice.get().applyAsInt(cluster.config());
+            if (choice.given() != null && choice.given() != actual) {
+                throw new IllegalArgumentException(choice.option() + " " + choice.given() + " contradicts "
+                        + cluster.file() + ", which has " + actual + "; leave the option out, or use a new folder");
+            }
+        }
+    }
+
+    private List<Choice> choices() {
+        return List.of(
+                new Choice(
+                        "--port",
+                        port,
+                        Layout::port,
+                        config -> config.nodes().get(0).address().port()),
+                new Choice("--instruments", instruments, Layout::instruments, ClusterConfig::instruments),
+                new Choice("--accounts", accounts, Layout::accounts, ClusterConfig::accounts),
+                new Choice(
+                        "--replicas",
+                        replicas,
+                        Layout::replicas,
+                        config -> config.members("matching-1").size()),
+                new Choice(
+                        "--gateways",
+                        gateways,
+                        Layout::gateways,
+                        config -> config.members(NodeConfig.GATEWAY).size()),
+                new Choice(
+                        "--matching-groups",
+                        matchingGroups,
+                        Layout::matchingGroups,
+                        config -> config.groups("matching")),
+                new Choice("--oms-groups", omsGroups, Layout::omsGroups, config -> config.groups("oms")),
+                new Choice("--bus-groups", busGroups, Layout::busGroups, config -> config.groups("bus")));
+    }
+
+    private record Choice(
+            String option, @Nullable Integer given, ObjIntConsumer<Layout> set, ToIntFunction<ClusterConfig> get) {}
+}

@@ -1,0 +1,137 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Setup;
+import io.kestrel.operations.Venue;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TradingState;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that add and show instruments and accounts. */
+final class ListingCommands {
+    private ListingCommands() {}
+
+    @Command(name = "instruments", description = "Print the instruments and what each now takes, as CSV.")
+    static final class Instruments extends ClusterCommand {
+        @Override
+        void run(Cluster cluster) throws IOException {
+            List<OmsReply.Listing> listings = cluster.venue().instruments();
+            TradingState venue = cluster.venue().groups().get(0).venue().state();
+            try (Output out = new Output()) {
+                out.row("instrument", "symbol", "tick", "lot", "matching_group", "state", "venue_state", "pressure");
+                for (OmsReply.Listing listing : listings) {
+                    Instrument listed = listing.instrument();
+                    out.row(
+                            listed.id(),
+                            listed.symbol(),
+                            listed.tick(),
+                            listed.lot(),
+                            listed.matchingGroup(),
+                            listing.state(),
+                            venue,
+                            listing.pressure());
+                }
+            }
+        }
+    }
+
+    @Command(name = "add-instrument", description = "List an instrument for trading.")
+    static final class AddInstrument extends ClusterCommand {
+        @Option(
+                names = "--instrument",
+                paramLabel = "I",
+                required = true,
+                description = "An unused ID. It trades asset I against asset 0.")
+        private int id;
+
+        @Option(names = "--symbol", paramLabel = "TEXT", required = true)
+        private String symbol;
+
+        @Option(names = "--tick", paramLabel = "DECIMAL", description = "The price of one tick. Default: 1.")
+        private String tick = "1";
+
+        @Option(names = "--lot", paramLabel = "DECIMAL", description = "The size of one lot. Default: 1.")
+        private String lot = "1";
+
+        @Option(names = "--matching-group", paramLabel = "N", description = "Default: the groups take turns, by ID.")
+        private @Nullable Integer matchingGroup;
+
+        @Override
+        void run(Cluster cluster) {
+            if (id < 1 || id > Instrument.MAX_ID) {
+                throw new IllegalArgumentException(
+                        "--instrument must be between 1 and " + Instrument.MAX_ID + ", not " + id);
+            }
+            Venue venue = cluster.venue();
+            int group = matchingGroup == null ? venue.usualMatchingGroup(id) : matchingGroup;
+            // Results that no consumer is registered for could be trimmed before they release any funds.
+            Setup.registerConsumers(cluster);
+            venue.list(new Instrument(id, symbol, tick, lot, group));
+            System.out.println("instrument " + id + " is listed on matching-" + group);
+        }
+    }
+
+    @Command(name = "accounts", description = "Print the accounts, with their counters and limits, as CSV.")
+    static final class Accounts extends ClusterCommand {
+        @Override
+        void run(Cluster cluster) throws IOException {
+            List<OmsClient> groups = cluster.venue().groups();
+            try (Output out = new Output()) {
+                out.row(
+                        "account",
+                        "oms_group",
+                        "last_request",
+                        "open_orders",
+                        "stopped",
+                        "orders_per_second",
+                        "open_orders_limit");
+                for (int i = 0; i < groups.size(); i++) {
+                    print(groups.get(i), i + 1, out);
+                }
+            }
+        }
+
+        private static void print(OmsClient group, int number, Output out) {
+            int afterAccount = 0;
+            for (boolean more = true; more; ) {
+                OmsReply.Accounts page = group.query(new OmsCall.GetAccounts(afterAccount), OmsReply.Accounts.class);
+                for (OmsReply.Account held : page.accounts()) {
+                    out.row(
+                            held.account(),
+                            number,
+                            held.lastRequest(),
+                            held.openOrders(),
+                            held.stopped(),
+                            held.ordersPerSecond(),
+                            held.openOrdersLimit());
+                    afterAccount = held.account();
+                }
+                more = page.more();
+            }
+        }
+    }
+
+    @Command(name = "add-accounts", description = "Add the accounts in a range that do not exist yet.")
+    static final class AddAccounts extends ClusterCommand {
+        @Option(names = "--from", paramLabel = "A", required = true)
+        private int first;
+
+        @Option(names = "--to", paramLabel = "B", required = true)
+        private int last;
+
+        @Option(names = "--oms-group", paramLabel = "N", description = "Default: the groups take turns, by account.")
+        private int omsGroup;
+
+        @Override
+        void run(Cluster cluster) {
+            System.out.println("added " + cluster.venue().addAccounts(first, last, omsGroup) + " accounts");
+        }
+    }
+}

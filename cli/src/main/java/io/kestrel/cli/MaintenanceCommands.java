@@ -1,0 +1,141 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.Membership;
+import io.kestrel.protocol.NodeMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that move leaders, restart nodes and change members. */
+final class MaintenanceCommands {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private MaintenanceCommands() {}
+
+    private static Maintenance of(Cluster cluster) {
+        return new Maintenance(cluster, System.out::println);
+    }
+
+    @Command(name = "handover", description = "Move a group's leadership to another member.")
+    static final class Handover extends ClusterCommand {
+        @Parameters(paramLabel = "GROUP")
+        private String group;
+
+        @Option(names = "--to", paramLabel = "NODE", description = "Default: the best placed follower.")
+        private String to = "";
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            of(cluster).handOver(group, to);
+        }
+    }
+
+    @Command(name = "restart", description = "Restart nodes one at a time while the cluster trades.")
+    static final class Restart extends ClusterCommand {
+        @Parameters(paramLabel = "NODE", arity = "0..*", description = "Default: every node on this machine.")
+        private List<String> names = List.of();
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            of(cluster)
+                    .restart(
+                            names.isEmpty()
+                                    ? cluster.localProcesses()
+                                    : names.stream().map(cluster::process).toList());
+        }
+    }
+
+    @Command(name = "await", description = "Wait until a node serves, or follows and has caught up.")
+    static final class AwaitReady extends ClusterCommand {
+        @Parameters(paramLabel = "NODE")
+        private String name;
+
+        @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+        private int timeoutSeconds = 120;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            of(cluster).awaitReady(name, Duration.ofSeconds(timeoutSeconds));
+        }
+    }
+
+    @Command(name = "snapshot", description = "Make a replica take a snapshot now.")
+    static final class Snapshot extends ClusterCommand {
+        @Parameters(paramLabel = "NODE")
+        private String name;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            of(cluster).snapshot(name);
+        }
+    }
+
+    @Command(
+            name = "force-admission",
+            description = "Let a recovering replica vote on the log that it has. This can lose accepted orders.")
+    static final class ForceAdmission extends ClusterCommand {
+        @Parameters(paramLabel = "NODE")
+        private String name;
+
+        @Option(
+                names = "--accept-data-loss",
+                required = true,
+                description = "Confirms that the missing members will not return.")
+        private boolean accepted;
+
+        @Override
+        void run(Cluster cluster) {
+            if (!accepted) {
+                throw new IllegalArgumentException("forcing an admission needs --accept-data-loss");
+            }
+            cluster.replica(name).control(NodeMessage.ForceAdmission::new, TIMEOUT);
+            System.out.println(name + " is admitted");
+        }
+    }
+
+    @Command(name = "replace-disk", description = "Rebuild a replica from its peers, on an empty data folder.")
+    static final class ReplaceDisk extends ClusterCommand {
+        @Parameters(paramLabel = "NODE")
+        private String name;
+
+        @Option(
+                names = "--erase",
+                description = "Delete what is in the folder, if the other members are a healthy majority.")
+        private boolean erase;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            of(cluster).replaceDisk(cluster.process(name), erase);
+        }
+    }
+
+    @Command(
+            name = "members",
+            description = "Add, move and remove a group's members, one at a time, until they are those in the file.")
+    static final class Members extends ClusterCommand {
+        @Parameters(paramLabel = "GROUP")
+        private String group;
+
+        @Option(
+                names = "--size",
+                paramLabel = "N",
+                description = "First edit a local cluster's file to have 3 or 5 members.")
+        private @Nullable Integer size;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            if (size != null) {
+                Membership.resizeInFile(cluster, group, size);
+            }
+            try (Cluster edited = cluster.reopen()) {
+                new Membership(edited, System.out::println).reconcile(group);
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Bus;
+import io.kestrel.client.Connections;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.gateway.Gateway;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Host;
+import io.kestrel.operations.Jvm;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.EventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Run one replica, gateway or ledger in the foreground, logging to standard error.")
+final class NodeCommand extends ClusterCommand {
+    private static final int MAX_GATEWAY_LOOPS = 4;
+
+    @Parameters(paramLabel = "NODE")
+    private String name;
+
+    @Option(
+            names = "--jvm-flags",
+            description = "Only print the JVM flags and environment that the node should run with.")
+    private boolean onlyFlags;
+
+    @Override
+    @SuppressWarnings("try") // The claim is only held.
+    void run(Cluster cluster) throws IOException {
+        NodeConfig node = cluster.config().node(name);
+        if (onlyFlags) {
+            Jvm.nodeFlags(node).forEach(System.out::println);
+            Jvm.NODE_ENVIRONMENT.forEach((variable, value) -> System.out.println(variable + "=" + value));
+            return;
+        }
+        try (Closeable claim = cluster.process(name).claim()) {
+            EventLoop loop = EventLoop.server(
+                    name, cluster.secrets().keys(), cluster.secrets().nodeTls(node));
+            loop.log("starts on " + node.address() + " as pid "
+                    + ProcessHandle.current().pid());
+            Key key = cluster.key(new Identity(Scope.NODE, name, 1));
+            switch (node.group()) {
+                case NodeConfig.GATEWAY -> runGateway(cluster.config(), loop, key);
+                case NodeConfig.LEDGER -> runLedger(cluster, loop);
+                default -> runReplica(cluster.config(), loop, key);
+            }
+        }
+    }
+
+    private void runReplica(ClusterConfig config, EventLoop loop, Key key) throws IOException {
+        throw new UnsupportedOperationException("replicas are not written yet: " + config.id() + loop.nanoTime() + key);
+    }
+
+    /** Each loop reads every report, so a gateway takes more only where cores are spare. */
+    private void runGateway(ClusterConfig config, EventLoop first, Key key) {
+        String host = config.node(name).address().host();
+        long neighbours = config.nodes().stream()
+                .filter(node -> node.address().host().equals(host))
+                .count();
+        long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
+        for (int i = 0; i < loops; i++) {
+            EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
+            loop.call(() -> new Gateway(loop, config, name, key));
+        }
+        first.awaitEnd();
+    }
+
+    private void runLedger(Cluster cluster, EventLoop loop) {
+        Key key = cluster.key(new Identity(Scope.READ, NodeConfig.LEDGER, 1));
+        try (Connections connections = new Connections(key, cluster.secrets().clientTls());
+                Bus bus = cluster.busOver(connections)) {
+            loop.call(() -> new Ledger(loop, cluster.config(), name, bus));
+            loop.awaitEnd();
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Setup;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "setup",
+        description = "Register the consumers, instruments and accounts that the file names and the cluster lacks.")
+final class SetupCommand extends ClusterCommand {
+    @Override
+    void run(Cluster cluster) {
+        Setup.run(cluster);
+        System.out.println("the cluster is set up");
+    }
+}

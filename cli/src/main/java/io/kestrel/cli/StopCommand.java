@@ -1,0 +1,22 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.NodeProcess;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "stop", description = "Stop one node on this machine.")
+final class StopCommand extends ClusterCommand {
+    @Parameters(paramLabel = "NODE")
+    private String name;
+
+    @Override
+    void run(Cluster cluster) throws IOException {
+        NodeProcess process = cluster.process(name);
+        String state = process.isRunning() ? " stopped" : " is not running on this machine";
+        NodeProcess.stop(List.of(process));
+        System.out.println(name + state);
+    }
+}

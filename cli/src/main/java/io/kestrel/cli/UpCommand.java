@@ -1,0 +1,30 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "up",
+        description = "Create the cluster if D is new, start every stopped node, and wait until it can trade.")
+final class UpCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOption target;
+
+    @Mixin
+    private LayoutOptions layout;
+
+    @Override
+    public Integer call() throws IOException {
+        Optional<Path> newDir = target.newDir();
+        try (Cluster cluster = newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLayout()) : target.open()) {
+            layout.requireAgreement(cluster);
+            System.out.print(StatusTable.of(cluster.up()));
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,162 @@
+package io.kestrel.operations;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.agrona.IoUtil;
+
+/** Work on a running cluster that takes one node out at a time, and only while the rest of its group is well. */
+public final class Maintenance {
+    private static final Duration CALL = Duration.ofSeconds(30);
+    private static final Duration HANDOVER = Duration.ofSeconds(15);
+    private static final Duration CATCH_UP = Duration.ofMinutes(30);
+
+    private final Cluster cluster;
+    private final Consumer<String> progress;
+
+    public Maintenance(Cluster cluster, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.progress = progress;
+    }
+
+    /** Waits out an election, if there is one. */
+    public NodeState leaderOf(String group) throws IOException {
+        if (!cluster.config().replicatedGroups().contains(group)) {
+            throw new IllegalArgumentException("the cluster has no replicated group named " + group);
+        }
+        return Await.value(HANDOVER, () -> cluster.status().leader(group))
+                .orElseThrow(() -> new KestrelException(group + " has no leader; see kestrel status"));
+    }
+
+    /** Moves a group's leadership to a member, or to the best placed one if {@code to} is empty. */
+    public void handOver(String group, String to) throws IOException {
+        if (!to.isEmpty() && !cluster.config().node(to).group().equals(group)) {
+            throw new IllegalArgumentException(to + " is not in " + group);
+        }
+        NodeState old = leaderOf(group);
+        if (old.name().equals(to)) {
+            progress.accept(to + " already leads " + group);
+            return;
+        }
+        cluster.node(old.name()).control(call -> new NodeMessage.TransferLeadership(call, to), CALL);
+        NodeState successor = Await.value(
+                        HANDOVER,
+                        () -> cluster.status()
+                                .leader(group)
+                                .filter(leader -> to.isEmpty()
+                                        ? !leader.name().equals(old.name())
+                                        : leader.name().equals(to)))
+                .orElseThrow(() -> new KestrelException(old.name() + " did not hand over " + group + " in "
+                        + HANDOVER.toSeconds() + " s; see kestrel status"));
+        progress.accept(successor.name() + " leads " + group + " in term " + successor.term());
+    }
+
+    /** Restarts these nodes in turn. Leaders go last, so that each group changes its leader once. */
+    public void restart(List<NodeProcess> processes) throws IOException {
+        ClusterStatus status = cluster.status();
+        List<NodeProcess> leadersLast = processes.stream()
+                .sorted(Comparator.comparing(
+                        process -> status.node(process.node().name()).leads()))
+                .toList();
+        for (NodeProcess process : leadersLast) {
+            takeOut(process);
+            bringBack(process);
+        }
+    }
+
+    /** Returns once the replica has a valid snapshot of all that it had applied at the call. */
+    public void snapshot(String name) throws IOException {
+        NodeClient node = cluster.replica(name);
+        long appliedIndex = node.status(CALL).appliedIndex();
+        node.control(NodeMessage.TakeSnapshot::new, CALL);
+        if (!Await.until(CATCH_UP, () -> node.status(CALL).snapshotIndex() >= appliedIndex)) {
+            throw new KestrelException(
+                    name + " has not finished its snapshot after " + CATCH_UP.toMinutes() + " minutes");
+        }
+        progress.accept(name + " has a snapshot at index " + node.status(CALL).snapshotIndex());
+    }
+
+    /** Rebuilds a replica from its peers, on an empty data folder. */
+    public void replaceDisk(NodeProcess process, boolean erase) throws IOException {
+        NodeConfig node = process.node();
+        if (!node.isReplica()) {
+            throw new IllegalArgumentException(node.name() + " is not a replica, so no peer holds its data");
+        }
+        if (!erase && !Creation.contentsOf(node).isEmpty()) {
+            throw new IllegalArgumentException(node.dataDir() + " is not empty; add --erase to delete what is in it");
+        }
+        takeOut(process);
+        Creation.contentsOf(node).forEach(entry -> IoUtil.delete(entry.toFile(), false));
+        SharedScratchpad.delete(cluster.config().id(), node.name());
+        bringBack(process);
+    }
+
+    /** Returns when the node serves, or follows and holds all that its group had committed at the call. */
+    public void awaitReady(String name, Duration timeout) throws IOException {
+        NodeProcess process = cluster.process(name);
+        NodeConfig node = process.node();
+        boolean runsHere = process.isRunning();
+        long committed = node.isReplica()
+                ? requireNonNull(leaderOf(node.group()).replica()).commitIndex()
+                : 0;
+        boolean ready = Await.until(timeout, () -> {
+            if (runsHere && !process.isRunning()) {
+                throw process.exited();
+            }
+            NodeState state = cluster.status().node(name);
+            NodeStatus replica = state.replica();
+            return state.isHealthy() && (replica == null || replica.appliedIndex() >= committed);
+        });
+        if (!ready) {
+            throw new KestrelException("after " + timeout.toSeconds() + " s, "
+                    + cluster.status().node(name).summary());
+        }
+        progress.accept(name + " is ready");
+    }
+
+    void awaitReady(String name) throws IOException {
+        awaitReady(name, CATCH_UP);
+    }
+
+    private void takeOut(NodeProcess process) throws IOException {
+        NodeConfig node = process.node();
+        if (!Ports.isLocal(node)) {
+            throw new IllegalArgumentException("run this on " + node.address().host() + ", the host of " + node.name());
+        }
+        if (node.isReplica()) {
+            requireMajorityWithout(node);
+            if (leaderOf(node.group()).name().equals(node.name())) {
+                handOver(node.group(), "");
+            }
+        }
+        NodeProcess.stop(List.of(process));
+    }
+
+    private void bringBack(NodeProcess process) throws IOException {
+        process.start();
+        awaitReady(process.node().name());
+    }
+
+    private void requireMajorityWithout(NodeConfig node) throws IOException {
+        List<NodeState> members = cluster.status().group(node.group());
+        List<NodeState> others = members.stream()
+                .filter(member -> !member.name().equals(node.name()))
+                .toList();
+        if (2 * others.stream().filter(NodeState::isHealthy).count() <= members.size()) {
+            throw new KestrelException(node.group() + " would have no majority without " + node.name()
+                    + others.stream().map(other -> "\n  " + other.summary()).collect(Collectors.joining()));
+        }
+    }
+}

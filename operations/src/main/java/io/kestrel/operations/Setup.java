@@ -1,0 +1,45 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Streams;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings what the cluster's file asks for into the logs. It only adds what is missing, so it can run at any time. */
+public final class Setup {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private Setup() {}
+
+    public static void run(Cluster cluster) {
+        // Consumers come first: nothing trades until instruments are listed, so none of them can miss a message.
+        registerConsumers(cluster);
+        Venue venue = cluster.venue();
+        venue.shareSupplyCap();
+        venue.listNumberedInstruments(cluster.config().instruments());
+        if (cluster.config().accounts() > 0) {
+            venue.addAccounts(1, cluster.config().accounts(), 0);
+        }
+    }
+
+    public static void registerConsumers(Cluster cluster) {
+        consumers(cluster.config()).forEach(consumer -> cluster.bus().call(consumer, TIMEOUT));
+    }
+
+    /** The cluster's own consumers. */
+    public static List<BusCall.Register> consumers(ClusterConfig config) {
+        List<BusCall.Register> consumers = new ArrayList<>();
+        for (int oms = 1; oms <= config.groups("oms"); oms++) {
+            for (int matching = 1; matching <= config.groups("matching"); matching++) {
+                consumers.add(new BusCall.Register(Streams.results(matching), "oms-" + oms));
+            }
+            if (!config.members(NodeConfig.LEDGER).isEmpty()) {
+                consumers.add(new BusCall.Register(Streams.trades(oms), NodeConfig.LEDGER));
+            }
+        }
+        return consumers;
+    }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.operations;
+
+import io.kestrel.client.Connections;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** All order-management groups as one: sends each change to the groups that it concerns. */
+public final class Venue {
+    private final List<OmsClient> groups;
+    private final int matchingGroups;
+
+    Venue(ClusterConfig config, Connections connections) {
+        this.groups = IntStream.rangeClosed(1, config.groups("oms"))
+                .mapToObj(group -> connections.oms(config.members("oms-" + group)))
+                .toList();
+        this.matchingGroups = config.groups("matching");
+    }
+
+    public List<OmsClient> groups() {
+        return groups;
+    }
+
+    /** The group that holds an account. Groups are asked in turn, and one that is away is passed over. */
+    public OmsClient holderOf(int account) {
+        KestrelException away = null;
+        for (int i = 0; i < groups.size(); i++) {
+            OmsClient group = groups.get(Math.floorMod(account - 1 + i, groups.size()));
+            try {
+                if (group.venue().accounts().stream().anyMatch(range -> range.contains(account))) {
+                    return group;
+                }
+            } catch (KestrelException e) {
+                away = e;
+            }
+        }
+        throw away != null ? away : new IllegalArgumentException("there is no account " + account);
+    }
+
+    /** Tries every group even if one fails, since a halt must reach those that it can. Then send it again. */
+    public void changeEverywhere(OmsChange change) {
+        List<String> failures = new ArrayList<>();
+        for (int i = 0; i < groups.size(); i++) {
+            try {
+                groups.get(i).change(change);
+            } catch (KestrelException e) {
+                failures.add("oms-" + (i + 1) + ": " + e.getMessage());
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new KestrelException(String.join("\n", failures));
+        }
+    }
+
+    public List<OmsReply.Listing> instruments() {
+        return instrumentsOf(groups.get(0));
+    }
+
+    /** The matching group of an instrument that has not been given one. */
+    public int usualMatchingGroup(int instrument) {
+        return (instrument - 1) % matchingGroups + 1;
+    }
+
+    public void list(Instrument instrument) {
+        if (instrument.matchingGroup() < 1 || instrument.matchingGroup() > matchingGroups) {
+            throw new IllegalArgumentException("the cluster has no group matching-" + instrument.matchingGroup());
+        }
+        groups.forEach(group -> group.change(new OmsChange.ListInstruments(List.of(instrument))));
+    }
+
+    /**
+     * Adds the accounts from {@code first} to {@code last} that no group holds yet.
+     *
+     * @param omsGroup where they go, or 0 to deal them to all groups in turn
+     * @return how many were new
+     */
+    public int addAccounts(int first, int last, int omsGroup) {
+        if (first < 1 || last < first || last > AccountRange.MAX_ACCOUNT) {
+            throw new IllegalArgumentException("accounts go from 1 to " + AccountRange.MAX_ACCOUNT
+                    + ", lowest first; not " + first + " to " + last);
+        }
+        if (omsGroup < 0 || omsGroup > groups.size()) {
+            throw new IllegalArgumentException("the cluster has no group oms-" + omsGroup);
+        }
+        BitSet missing = new BitSet();
+        missing.set(first, last + 1);
+        groups.forEach(group -> group.venue().accounts().forEach(range -> clear(missing, range)));
+        int added = missing.cardinality();
+        int stride = omsGroup == 0 ? groups.size() : 1;
+        for (int start = missing.nextSetBit(0); start >= 0; start = missing.nextSetBit(start)) {
+            int end = start;
+            while (missing.get(end + stride)) {
+                end += stride;
+            }
+            AccountRange range = new AccountRange(start, end, stride);
+            groups.get(omsGroup == 0 ? (start - 1) % stride : omsGroup - 1).change(new OmsChange.AddAccounts(range));
+            clear(missing, range);
+        }
+        return added;
+    }
+
+    /** Older groups come first, so their caps have fallen before a new group gets its share. */
+    void shareSupplyCap() {
+        long cap = Long.MAX_VALUE / groups.size();
+        for (OmsClient group : groups) {
+            if (group.venue().supplyCap() != cap) {
+                group.change(new OmsChange.SetSupplyCap(cap));
+            }
+        }
+    }
+
+    /** Gives every group the first group's instruments, and a plain one for each unused ID up to {@code count}. */
+    void listNumberedInstruments(int count) {
+        Map<Integer, Instrument> wanted = new TreeMap<>();
+        instruments().forEach(listing -> wanted.put(listing.instrument().id(), listing.instrument()));
+        for (int id = 1; id <= count; id++) {
+            wanted.putIfAbsent(id, new Instrument(id, "I" + id, "1", "1", usualMatchingGroup(id)));
+        }
+        for (OmsClient group : groups) {
+            Map<Integer, Instrument> absent = new TreeMap<>(wanted);
+            instrumentsOf(group)
+                    .forEach(listing -> absent.remove(listing.instrument().id()));
+            List<Instrument> missing = List.copyOf(absent.values());
+            for (int from = 0; from < missing.size(); from += OmsChange.MAX_ITEMS) {
+                group.change(new OmsChange.ListInstruments(
+                        missing.subList(from, Math.min(missing.size(), from + OmsChange.MAX_ITEMS))));
+            }
+        }
+    }
+
+    private static List<OmsReply.Listing> instrumentsOf(OmsClient group) {
+        List<OmsReply.Listing> all = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            int afterId =
+                    all.isEmpty() ? 0 : all.get(all.size() - 1).instrument().id();
+            OmsReply.Instruments page = group.query(new OmsCall.GetInstruments(afterId), OmsReply.Instruments.class);
+            all.addAll(page.listings());
+            more = page.more();
+        }
+        return all;
+    }
+
+    private static void clear(BitSet accounts, AccountRange range) {
+        for (long account = range.first(); account <= range.last(); account += range.stride()) {
+            accounts.clear((int) account);
+        }
+    }
+}
