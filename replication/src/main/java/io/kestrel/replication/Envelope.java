@@ -1,12 +1,16 @@
 package io.kestrel.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Disk;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Writer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +68,12 @@ public final class Envelope<T> {
         return open(new UnsafeBuffer(bytes, 0, bytes.position()), 0);
     }
 
-    /** The size of the sealed record that starts here. */
-    public static int sizeAt(DirectBuffer bytes, int offset) {
-        return PREFIX_BYTES + bytes.getInt(offset + Integer.BYTES);
+    /** Reads the next record of a snapshot, whose bytes have already been checked. */
+    public T read(InputStream in) throws IOException {
+        byte[] prefix = in.readNBytes(PREFIX_BYTES);
+        int length = new UnsafeBuffer(prefix).getInt(Integer.BYTES);
+        byte[] sealed = Arrays.copyOf(prefix, PREFIX_BYTES + length);
+        in.readNBytes(sealed, PREFIX_BYTES, length);
+        return requireNonNull(open(new UnsafeBuffer(sealed), 0), "a record in a snapshot is damaged");
     }
 }

@@ -1,0 +1,122 @@
+package io.kestrel.stream;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Platform;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All of a node's message buffers. */
+public final class Buffers implements Outboxes {
+    private final Platform platform;
+    private final SegmentFiles files;
+    private final int pageBytes;
+    private final long ringBytes;
+    private final NavigableMap<String, MessageBuffer> byName = new TreeMap<>();
+    private final Map<String, Long> marks = new TreeMap<>();
+    private @Nullable Sync sync;
+    private long freeBytes = Long.MAX_VALUE;
+    private long nextLookNs;
+    private boolean looking;
+
+    public Buffers(Platform platform, Disk dataFolder, String owner, int pageBytes, long ringBytes) throws IOException {
+        this.platform = platform;
+        this.files = new SegmentFiles(platform, dataFolder, owner);
+        this.pageBytes = pageBytes;
+        this.ringBytes = ringBytes;
+        this.nextLookNs = platform.nanoTime();
+    }
+
+    @Override
+    public MessageBuffer named(String stream) {
+        return byName.computeIfAbsent(
+                stream, name -> new MessageBuffer(name, files, platform::log, pageBytes, ringBytes));
+    }
+
+    public @Nullable MessageBuffer find(String stream) {
+        return byName.get(stream);
+    }
+
+    public Collection<MessageBuffer> all() {
+        return byName.values();
+    }
+
+    /** Room on the disk, as of the last second or so. */
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    /** Called once, after the snapshot is restored and before the log is replayed. */
+    public void adoptFiles() throws IOException {
+        for (Page page : files.list()) {
+            MessageBuffer buffer = byName.get(page.stream);
+            if (buffer == null || !buffer.adopt(page)) {
+                files.delete(page);
+            }
+        }
+    }
+
+    public void poll(long nowNs) {
+        if (sync != null) {
+            sync.advance();
+        }
+        if (!looking && nowNs - nextLookNs >= 0) {
+            looking = true;
+            nextLookNs = nowNs + 1_000_000_000;
+            files.freeBytes(bytes -> {
+                looking = false;
+                freeBytes = bytes;
+            });
+        }
+    }
+
+    /** Ends each buffer's open page here, so that a snapshot's position is never inside a segment. */
+    void mark() {
+        marks.clear();
+        for (MessageBuffer buffer : all()) {
+            buffer.seal();
+            marks.put(buffer.name(), buffer.lastId());
+        }
+    }
+
+    /** Runs {@code done} once every untrimmed message up to the mark is in a synced file. Replaces an earlier call. */
+    void makeDurable(Runnable done) {
+        sync = new Sync(done);
+    }
+
+    /** Syncs one segment at a time, so that the log's syncs wait behind little. */
+    private final class Sync {
+        private final Map<String, Long> targets = new TreeMap<>(marks);
+        private final Runnable done;
+        private boolean busy;
+
+        Sync(Runnable done) {
+            this.done = done;
+        }
+
+        void advance() {
+            if (busy) {
+                return;
+            }
+            boolean whole = true;
+            for (Map.Entry<String, Long> target : targets.entrySet()) {
+                MessageBuffer buffer = named(target.getKey());
+                Page page = buffer.unsynced();
+                if (page != null && page.afterId < target.getValue()) {
+                    busy = true;
+                    buffer.sync(page, () -> busy = false);
+                    return;
+                }
+                MessageBuffer.Hole hole = buffer.firstHole();
+                whole &= hole == null || hole.afterId() >= target.getValue();
+            }
+            if (whole) {
+                sync = null;
+                files.syncFolder(done);
+            }
+        }
+    }
+}

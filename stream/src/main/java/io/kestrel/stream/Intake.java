@@ -1,0 +1,99 @@
+package io.kestrel.stream;
+
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Block;
+import org.jspecify.annotations.Nullable;
+
+/** On a leader, copies a stream from the bus into the log. The inlet's tail is the cursor, committed with its effects. */
+public final class Intake {
+    private static final long RETRY_NS = 2_000_000;
+    private static final long FAILED_RETRY_NS = 1_000_000_000;
+    private static final long COMMIT_NS = 200_000_000;
+
+    private final Platform platform;
+    private final String stream;
+    private final Source source;
+    private final Host host;
+    private final Proposer proposer;
+    private boolean leading;
+    private @Nullable Reading reading;
+    private long retryNs;
+    private long nextCommitNs;
+    private String trouble = "";
+
+    public Intake(Platform platform, String stream, Source source, Host host, Proposer proposer) {
+        this.platform = platform;
+        this.stream = stream;
+        this.source = source;
+        this.host = host;
+        this.proposer = proposer;
+    }
+
+    public void lead(boolean nowLeading) {
+        leading = nowLeading;
+        trouble = "";
+        nextCommitNs = platform.nanoTime();
+        restart(0);
+    }
+
+    /** Why the stream cannot be read, or empty. */
+    public String stuck() {
+        return trouble;
+    }
+
+    public void poll(long nowNs) {
+        if (leading && reading == null && nowNs - retryNs >= 0 && host.machine().receives(stream)) {
+            reading = new Reading();
+            source.readAfter(host.inlet(stream).tail(), reading);
+        }
+        if (leading && nowNs - nextCommitNs >= 0) {
+            nextCommitNs = nowNs + COMMIT_NS;
+            source.commit(host.inlet(stream).tail().id());
+        }
+        source.poll(nowNs);
+    }
+
+    private void restart(long waitNs) {
+        if (reading != null) {
+            source.release();
+        }
+        reading = null;
+        retryNs = platform.nanoTime() + waitNs;
+    }
+
+    private final class Reading implements Source.Sink {
+        private boolean refused;
+        private int unapplied;
+
+        @Override
+        public void onBlock(Block block) {
+            if (refused) {
+                return;
+            }
+            int bytes = block.messages().capacity();
+            trouble = "";
+            unapplied++;
+            proposer.propose(new LogCommand.Intake(stream, block), applied -> onApplied(applied, bytes));
+        }
+
+        /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */
+        private void onApplied(Applied applied, int bytes) {
+            unapplied--;
+            refused |= applied.refusal() != null;
+            if (this.equals(reading) && !refused) {
+                source.credit(bytes);
+            } else if (this.equals(reading) && unapplied == 0) {
+                restart(RETRY_NS);
+            }
+        }
+
+        @Override
+        public void onFailure(String cause) {
+            if (!cause.equals(trouble)) {
+                platform.log("ALARM: cannot read " + stream + ": " + cause);
+            }
+            trouble = cause;
+            restart(FAILED_RETRY_NS);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Tag;
+import org.agrona.DirectBuffer;
+
+/** The commands in a group's log. */
+public sealed interface LogCommand {
+    Codec<LogCommand> CODEC = Codec.of(LogCommand.class);
+
+    @Tag(1)
+    record Fence(String stream, Epoch epoch) implements LogCommand {}
+
+    /** A publisher's block. It counts only if its epoch is the fence's and it starts at the tail. */
+    @Tag(2)
+    record Append(String stream, Epoch epoch, Block block) implements LogCommand {}
+
+    /** A block that this group's own leader read from the bus. It counts only if it starts at the tail. */
+    @Tag(3)
+    record Intake(String stream, Block block) implements LogCommand {}
+
+    @Tag(4)
+    record Trim(String stream, Position through) implements LogCommand {}
+
+    @Tag(5)
+    record Call(DirectBuffer body) implements LogCommand {}
+
+    @Tag(6)
+    record Submit(DirectBuffer batch) implements LogCommand {}
+}

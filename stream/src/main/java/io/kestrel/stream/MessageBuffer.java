@@ -1,0 +1,330 @@
+package io.kestrel.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Writer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of a stream: the page being written, a ring of recent pages, and segment files behind them. A lost or
+ * damaged segment leaves a hole, which a {@link Repairer} fills from a peer.
+ */
+public final class MessageBuffer implements Outbox {
+    /** IDs after {@code afterId}, through {@code lastId}, that this node should hold and does not. */
+    record Hole(long afterId, long lastId) {}
+
+    private final String name;
+    private final SegmentFiles files;
+    private final Consumer<String> log;
+    private final int pageBytes;
+    private final long ringPages;
+    private final NavigableMap<Long, Page> pages = new TreeMap<>();
+    private final NavigableMap<Long, Page> unsynced = new TreeMap<>();
+    private final Deque<Page> ring = new ArrayDeque<>();
+    private final Deque<Writer> spare = new ArrayDeque<>();
+    private long pagedBytes;
+
+    private Writer open = new Writer();
+    private Position openAfter = Position.START;
+    private long lastId;
+
+    /** The checksum is brought up to date only when asked for, over all the bytes since. */
+    private Position summed = Position.START;
+
+    private int summedBytes;
+
+    private Position trimmed = Position.START;
+
+    /** A trim that a peer has applied and this node has yet to reach in the log. */
+    private long peerTrimmedId;
+
+    private boolean mayHaveHoles;
+    private long diskReads;
+    private long peerReads;
+
+    MessageBuffer(String name, SegmentFiles files, Consumer<String> log, int pageBytes, long ringBytes) {
+        this.name = name;
+        this.files = files;
+        this.log = log;
+        this.pageBytes = pageBytes;
+        this.ringPages = Math.max(1, ringBytes / pageBytes);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Writer begin() {
+        return open.beginMessage();
+    }
+
+    @Override
+    public void end() {
+        open.endMessage();
+        lastId++;
+        if (open.length() >= pageBytes) {
+            seal();
+        }
+    }
+
+    @Override
+    public void append(Block block) {
+        if (!block.after().equals(last())) {
+            throw new IllegalStateException(name + " ends at " + last() + ", not " + block.after());
+        }
+        open.bytes(block.messages());
+        lastId = block.last().id();
+        summed = block.last();
+        summedBytes = open.length();
+        if (open.length() >= pageBytes) {
+            seal();
+        }
+    }
+
+    @Override
+    public long lastId() {
+        return lastId;
+    }
+
+    @Override
+    public Position last() {
+        if (summed.id() < lastId) {
+            summed = new Position(
+                    lastId, Checksum.extend(summed.checksum(), open.view(), summedBytes, open.length() - summedBytes));
+            summedBytes = open.length();
+        }
+        return summed;
+    }
+
+    @Override
+    public Position trimmed() {
+        return trimmed;
+    }
+
+    /** Messages through this ID can no longer be read here. */
+    public long trimmedId() {
+        return Math.max(trimmed.id(), peerTrimmedId);
+    }
+
+    /** The size of what is not yet trimmed, to the nearest page. */
+    public long heldBytes() {
+        return trimmedId() == lastId ? 0 : pagedBytes + open.length();
+    }
+
+    /** The highest trim that keeps at least this many bytes. */
+    public long trimKeeping(long bytes) {
+        long id = trimmedId();
+        long held = heldBytes();
+        for (Page page : pages.values()) {
+            held -= page.bytes;
+            if (held < bytes) {
+                break;
+            }
+            id = page.lastId;
+        }
+        return id;
+    }
+
+    public long diskReads() {
+        return diskReads;
+    }
+
+    public long peerReads() {
+        return peerReads;
+    }
+
+    void trim(Position through) {
+        trimmed = through;
+        dropTrimmed();
+    }
+
+    void onPeerTrimmed(long id) {
+        peerTrimmedId = Math.max(peerTrimmedId, Math.min(id, lastId));
+        dropTrimmed();
+    }
+
+    /** Moves forward to a snapshot. The messages in between are a hole until files are adopted or a peer is asked. */
+    void skipTo(Position newTrimmed, Position newLast) {
+        seal();
+        openAfter = newLast;
+        summed = newLast;
+        lastId = newLast.id();
+        mayHaveHoles = true;
+        trim(newTrimmed);
+    }
+
+    /** Takes a file found at start-up, unless it is trimmed, overlaps another, or will be made again by replay. */
+    boolean adopt(Page page) {
+        Map.Entry<Long, Page> before = pages.lowerEntry(page.lastId);
+        boolean wanted = page.lastId <= lastId
+                && page.lastId > trimmedId()
+                && (before == null || before.getValue().lastId <= page.afterId);
+        if (wanted) {
+            put(page);
+        }
+        return wanted;
+    }
+
+    /** Fills the start of a hole with a peer's block. */
+    void fill(Block block) {
+        peerReads++;
+        keep(block.copy(), null);
+    }
+
+    @Nullable
+    Hole firstHole() {
+        if (mayHaveHoles) {
+            long held = trimmedId();
+            for (Page page : pages.values()) {
+                if (page.afterId > held) {
+                    return new Hole(held, page.afterId);
+                }
+                held = page.lastId;
+            }
+            if (held < openAfter.id()) {
+                return new Hole(held, openAfter.id());
+            }
+            mayHaveHoles = false;
+        }
+        return null;
+    }
+
+    /** Ends the open page, so that it can be written. */
+    void seal() {
+        if (open.length() > 0) {
+            Writer full = open;
+            Block block = new Block(openAfter, last(), new UnsafeBuffer(full.view()));
+            open = spare.isEmpty()
+                    ? new Writer(Math.min(full.length(), pageBytes) + 2 * Writer.MAX_MESSAGE_BYTES)
+                    : spare.removeLast().clear();
+            openAfter = summed;
+            summedBytes = 0;
+            keep(block, full);
+            dropTrimmed();
+        }
+    }
+
+    /** The first page that is not yet synced. */
+    @Nullable
+    Page unsynced() {
+        return unsynced.isEmpty() ? null : unsynced.firstEntry().getValue();
+    }
+
+    void sync(Page page, Runnable done) {
+        if (!page.written) {
+            write(page, () -> {});
+        }
+        files.sync(page, found -> {
+            unsynced.remove(page.afterId, page);
+            if (!found) {
+                lose(page);
+            }
+            done.run();
+        });
+    }
+
+    /** The messages still being written, if message {@code afterId + 1} is or will be among them. */
+    @Nullable
+    Block openFrom(long afterId) {
+        return afterId >= openAfter.id() ? new Block(openAfter, last(), open.view()) : null;
+    }
+
+    /** The finished page that holds message {@code afterId + 1}, or null in a hole. */
+    @Nullable
+    Page pageFrom(long afterId) {
+        Map.Entry<Long, Page> entry = pages.floorEntry(afterId);
+        return entry != null && entry.getValue().lastId > afterId ? entry.getValue() : null;
+    }
+
+    /** Reads a page back from disk. If it is damaged it becomes a hole, and {@code done} gets nothing. */
+    void load(Page page, Consumer<Optional<Block>> done) {
+        diskReads++;
+        check(page, done);
+    }
+
+    void check(Page page, Consumer<Optional<Block>> done) {
+        files.read(page, block -> {
+            if (block.isEmpty()) {
+                lose(page);
+            }
+            done.accept(block);
+        });
+    }
+
+    void lose(Page page) {
+        if (!page.dropped) {
+            log.accept("segment " + page.file() + " is damaged or missing");
+            drop(page);
+            mayHaveHoles = true;
+        }
+    }
+
+    private void keep(Block block, @Nullable Writer memory) {
+        Page page = new Page(
+                name, block.after().id(), block.last().id(), block.messages().capacity());
+        page.block = block;
+        page.memory = memory;
+        put(page);
+        ring.addLast(page);
+        if (ring.size() > ringPages) {
+            Page oldest = ring.removeFirst();
+            write(oldest, () -> release(oldest));
+        }
+    }
+
+    /** {@code done} runs once the disk has no more use for the page's memory. */
+    private void write(Page page, Runnable done) {
+        if (page.written) {
+            files.afterWrites(done);
+        } else {
+            page.written = true;
+            files.write(page, requireNonNull(page.block), done);
+        }
+    }
+
+    private void release(Page page) {
+        if (page.memory != null && spare.size() < ringPages) {
+            spare.addLast(page.memory);
+        }
+        page.memory = null;
+        page.block = null;
+    }
+
+    private void put(Page page) {
+        pages.put(page.afterId, page);
+        unsynced.put(page.afterId, page);
+        pagedBytes += page.bytes;
+    }
+
+    private void dropTrimmed() {
+        while (!pages.isEmpty() && pages.firstEntry().getValue().lastId <= trimmedId()) {
+            drop(pages.firstEntry().getValue());
+        }
+    }
+
+    private void drop(Page page) {
+        pages.remove(page.afterId);
+        unsynced.remove(page.afterId);
+        pagedBytes -= page.bytes;
+        files.delete(page);
+        if (ring.remove(page)) {
+            if (page.written) {
+                files.afterWrites(() -> release(page));
+            } else {
+                release(page);
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package io.kestrel.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Pressure;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one stream to one receiver while this node leads: fence, read the tail, check it against this node's history,
+ * then go on from there. After any doubt it starts again from the fence.
+ */
+public final class Publisher {
+    private static final int BLOCK_BYTES = 128 << 10;
+    private static final int WINDOW_BYTES = 2 << 20;
+    private static final long RETRY_NS = 20_000_000;
+    private static final long ALARM_RETRY_NS = 1_000_000_000;
+
+    /** While idle, how often to ask for the tail, which brings the consumers' progress with it. */
+    private static final long PROBE_NS = 100_000_000;
+
+    private record Sent(long lastId, int bytes) {}
+
+    private final Platform platform;
+    private final MessageBuffer buffer;
+    private final Receiver receiver;
+    private final String destination;
+    private final Proposer proposer;
+    private @Nullable Epoch epoch;
+    private @Nullable Attempt attempt;
+    private long retryNs;
+    private long publishedId;
+    private long consumedId;
+    private Pressure pressure = Pressure.NONE;
+    private String trouble = "";
+
+    public Publisher(
+            Platform platform, MessageBuffer buffer, Receiver receiver, String destination, Proposer proposer) {
+        this.platform = platform;
+        this.buffer = buffer;
+        this.receiver = receiver;
+        this.destination = destination;
+        this.proposer = proposer;
+    }
+
+    /** Starts publishing under an epoch, or stops if it is null. */
+    public void lead(@Nullable Epoch newEpoch) {
+        epoch = newEpoch;
+        publishedId = 0;
+        consumedId = 0;
+        trouble = "";
+        restart(0);
+    }
+
+    /** How much the receiver durably holds. */
+    public long publishedId() {
+        return Math.max(publishedId, buffer.trimmedId());
+    }
+
+    /** How much the receiver's consumers have durably committed. */
+    public long consumedId() {
+        return Math.max(consumedId, buffer.trimmedId());
+    }
+
+    public Pressure pressure() {
+        return pressure;
+    }
+
+    /** Whether the receiver has answered a fence, and its tail has been checked. */
+    public boolean isFlowing() {
+        return attempt != null && attempt.checked;
+    }
+
+    /** Why nothing is being published, or empty. */
+    public String stuck() {
+        if (epoch == null) {
+            return "";
+        }
+        if (attempt != null && attempt.cursor != null && attempt.cursor.isAtHole()) {
+            return "a peer has yet to supply the messages after " + attempt.cursor.id();
+        }
+        return isFlowing() ? "" : trouble.isEmpty() ? "waiting for " + destination : trouble;
+    }
+
+    /** Returns whether more could be sent at once. */
+    public boolean poll(long nowNs) {
+        receiver.poll(nowNs);
+        if (epoch != null && attempt == null && nowNs - retryNs >= 0) {
+            attempt = new Attempt(nowNs);
+            receiver.fence(epoch, attempt);
+        }
+        return attempt != null && attempt.poll(nowNs);
+    }
+
+    private void restart(long waitNs) {
+        if (attempt != null) {
+            receiver.release();
+        }
+        attempt = null;
+        retryNs = platform.nanoTime() + waitNs;
+    }
+
+    /** Keeps looking, so that output resumes by itself once an operator has repaired the receiver. */
+    private void alarm(String cause) {
+        String message = "ALARM: " + destination + " " + cause;
+        if (!message.equals(trouble)) {
+            platform.log(message);
+        }
+        trouble = message;
+        consumedId = 0;
+        restart(ALARM_RETRY_NS);
+    }
+
+    /** One fence and what is sent under it. */
+    private final class Attempt implements Receiver.Session {
+        private final Deque<Sent> unconfirmed = new ArrayDeque<>();
+        private int unconfirmedBytes;
+        private @Nullable Cursor cursor;
+        private Position fencedTail = Position.START;
+        private boolean checked;
+        private boolean waiting = true;
+        private long sinceNs;
+
+        Attempt(long nowNs) {
+            sinceNs = nowNs;
+        }
+
+        boolean poll(long nowNs) {
+            if (waiting && nowNs - sinceNs > receiver.timeoutNs()) {
+                onFailure("no answer");
+                return false;
+            }
+            if (cursor == null) {
+                return false;
+            }
+            if (cursor.isTrimmed()) {
+                alarm("holds " + buffer.name() + " through " + cursor.id() + ", but it is trimmed through "
+                        + buffer.trimmedId());
+                return false;
+            }
+            if (!checked && !check(cursor.position())) {
+                return false;
+            }
+            Block block = unconfirmedBytes < WINDOW_BYTES ? cursor.next(Long.MAX_VALUE, BLOCK_BYTES) : null;
+            if (block != null) {
+                unconfirmed.addLast(new Sent(block.last().id(), block.messages().capacity()));
+                unconfirmedBytes += block.messages().capacity();
+                send(block, nowNs);
+            } else if (!waiting && nowNs - sinceNs > PROBE_NS) {
+                send(Block.of(requireNonNull(cursor.position()), 0, new UnsafeBuffer(new byte[0])), nowNs);
+            }
+            return block != null && block.last().id() < buffer.lastId();
+        }
+
+        private void send(Block block, long nowNs) {
+            if (!waiting) {
+                waiting = true;
+                sinceNs = nowNs;
+            }
+            receiver.append(block);
+        }
+
+        private boolean check(@Nullable Position own) {
+            if (own != null && !own.equals(fencedTail)) {
+                alarm("holds other messages than this node in " + buffer.name() + ", through " + own.id());
+            } else if (own != null) {
+                checked = true;
+                trouble = "";
+                platform.log("publishing " + buffer.name() + " to " + destination + " after " + own.id() + ", with "
+                        + (buffer.lastId() - own.id()) + " to refill");
+            }
+            return checked;
+        }
+
+        @Override
+        public void onTail(Position tail, long consumed, Pressure reported) {
+            if (!this.equals(attempt)) {
+                return;
+            }
+            if (tail.id() > buffer.lastId()) {
+                alarm("holds " + buffer.name() + " through " + tail.id() + ", but this group has produced only "
+                        + buffer.lastId());
+                return;
+            }
+            if (cursor == null) {
+                cursor = new Cursor(buffer, tail.id());
+                fencedTail = tail;
+                publishedId = tail.id();
+            }
+            while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastId <= tail.id()) {
+                unconfirmedBytes -= unconfirmed.removeFirst().bytes;
+            }
+            waiting = !unconfirmed.isEmpty();
+            sinceNs = platform.nanoTime();
+            pressure = reported;
+            if (checked) {
+                // A receiver with another history says nothing about what has been consumed of this one.
+                publishedId = Math.max(publishedId, tail.id());
+                consumedId = Math.min(consumed, publishedId);
+            }
+        }
+
+        @Override
+        public void onFailure(String cause) {
+            if (this.equals(attempt)) {
+                String message = destination + ": " + cause;
+                if (!message.equals(trouble)) {
+                    platform.log("publishing " + buffer.name() + " stopped by " + message);
+                }
+                trouble = message;
+                restart(checked ? 0 : RETRY_NS);
+            }
+        }
+
+        @Override
+        public void confirmLeadership(Runnable confirmed) {
+            proposer.confirm(() -> {
+                if (this.equals(attempt)) {
+                    confirmed.run();
+                }
+            });
+        }
+    }
+}

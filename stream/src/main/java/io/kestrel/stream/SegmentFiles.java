@@ -1,0 +1,106 @@
+package io.kestrel.stream;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import io.kestrel.protocol.Block;
+import io.kestrel.replication.Envelope;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The segment files of all of a node's streams. Each is written whole, once, and checked whenever it is read. */
+final class SegmentFiles {
+    static final String FOLDER = "streams";
+
+    record Contents(String owner, String stream, Block block) {}
+
+    private static final Envelope<Contents> ENVELOPE = new Envelope<>(Contents.class);
+    private static final int MAX_HEADER_BYTES = 512;
+
+    private final Disk disk;
+    private final String owner;
+    private final Worker writer;
+
+    /** Apart from the writer, so that a refill never waits behind a snapshot's syncs. */
+    private final Worker reader;
+
+    SegmentFiles(Platform platform, Disk dataFolder, String owner) throws IOException {
+        this.disk = dataFolder.folder(FOLDER);
+        this.owner = owner;
+        this.writer = platform.worker("segment-writer");
+        this.reader = platform.worker("segment-reader");
+    }
+
+    List<Page> list() throws IOException {
+        return disk.list().stream().map(Page::ofFile).filter(Objects::nonNull).toList();
+    }
+
+    /** Writes without syncing: most segments are trimmed before any snapshot needs them. */
+    void write(Page page, Block block, Runnable done) {
+        writer.run(
+                () -> {
+                    if (!page.dropped) {
+                        try (Disk.File file = disk.create(page.file())) {
+                            ENVELOPE.write(new Contents(owner, page.stream, block), file, 0);
+                        }
+                    }
+                },
+                done);
+    }
+
+    /** Tells {@code done} whether the file was there. */
+    void sync(Page page, Consumer<Boolean> done) {
+        writer.call(
+                () -> {
+                    try (Disk.File file = disk.open(page.file())) {
+                        if (!page.dropped) {
+                            file.sync();
+                        }
+                        return true;
+                    } catch (NoSuchFileException e) {
+                        return false;
+                    }
+                },
+                done);
+    }
+
+    void afterWrites(Runnable done) {
+        writer.run(() -> {}, done);
+    }
+
+    void syncFolder(Runnable done) {
+        writer.run(disk::syncFolder, done);
+    }
+
+    void delete(Page page) {
+        page.dropped = true;
+        if (page.written) {
+            writer.run(() -> disk.delete(page.file()), () -> {});
+        }
+    }
+
+    /** Gives nothing if the file is missing, damaged or not what its name says. */
+    void read(Page page, Consumer<Optional<Block>> done) {
+        reader.call(
+                () -> {
+                    try (Disk.File file = disk.open(page.file())) {
+                        return Optional.ofNullable(ENVELOPE.read(file, 0, page.bytes + MAX_HEADER_BYTES))
+                                .filter(found -> found.owner.equals(owner) && found.stream.equals(page.stream))
+                                .map(Contents::block)
+                                .filter(block -> block.after().id() == page.afterId
+                                        && block.last().id() == page.lastId);
+                    } catch (NoSuchFileException e) {
+                        return Optional.empty();
+                    }
+                },
+                done);
+    }
+
+    void freeBytes(Consumer<Long> done) {
+        reader.call(disk::freeBytes, done);
+    }
+}
