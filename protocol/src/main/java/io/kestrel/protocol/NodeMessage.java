@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.platform.Identity;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -106,6 +107,10 @@ public sealed interface NodeMessage {
     /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
     @Tag(53)
     record ForceAdmission(long call) implements Control {}
+
+    /** Has this group's nodes refuse a read, publish or admin key from now on. Answered once committed. */
+    @Tag(54)
+    record Revoke(long call, Identity key) implements Control {}
 
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {

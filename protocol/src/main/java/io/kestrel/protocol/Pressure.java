@@ -4,5 +4,9 @@ package io.kestrel.protocol;
 public enum Pressure {
     NONE,
     CANCEL_ONLY,
-    FULL
+    FULL;
+
+    public Pressure worse(Pressure other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
 }

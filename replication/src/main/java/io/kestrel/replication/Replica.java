@@ -19,8 +19,8 @@ import org.agrona.DirectBuffer;
  * One member of a Raft group. It routes messages to its role and changes role; it owns no thread, socket, file or clock.
  */
 public final class Replica {
-    /** The largest command. */
-    public static final int MAX_COMMAND_BYTES = Link.MAX_FRAME_BYTES - (64 << 10);
+    /** The largest body of a command, which leaves room in a frame for the headers around it. */
+    public static final int MAX_BODY_BYTES = Link.MAX_FRAME_BYTES / 2;
 
     final Platform platform;
     final Settings settings;
@@ -183,18 +183,14 @@ public final class Replica {
         } else if (request instanceof NodeMessage.TransferLeadership transfer) {
             return transfer.to().equals(name()) ? "" : ((Leader) role).transferTo(transfer.to());
         }
-        return ((Leader) role).changeMembers(((NodeMessage.ChangeMembers) request).members());
+        return request instanceof NodeMessage.ChangeMembers change
+                ? ((Leader) role).changeMembers(change.members())
+                : "";
     }
 
-    public long lastIndex() {
-        return log.lastIndex();
-    }
-
-    public long appliedIndex() {
-        return applier.appliedIndex();
-    }
-
-    public NodeStatus status(long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
+    /** {@code trouble} is reported if replication has none of its own. */
+    public NodeStatus status(
+            String trouble, long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
         String leader = role instanceof Leader ? name() : role instanceof Follower follower ? follower.leader() : "";
         String word = isRecovering()
                 ? "recovering"
@@ -204,7 +200,7 @@ public final class Replica {
                 word,
                 term(),
                 leader,
-                explain(leader),
+                explain(leader, trouble),
                 members(),
                 log.lastIndex(),
                 applier.commitIndex(),
@@ -215,7 +211,7 @@ public final class Replica {
                 inputs);
     }
 
-    private String explain(String leader) {
+    private String explain(String leader, String trouble) {
         if (isDiskStuck(platform.nanoTime())) {
             return "its disk, which is stuck";
         }
@@ -234,7 +230,7 @@ public final class Replica {
         if (agreement.isDisputed()) {
             return "a majority to settle whose state has diverged";
         }
-        return role instanceof Leader && !isLeading() ? "a majority to confirm its state, or a handover" : "";
+        return role instanceof Leader && !isLeading() ? "a majority to confirm its state, or a handover" : trouble;
     }
 
     void onMessage(String from, Link link, PeerMessage message) {

@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -8,8 +9,10 @@ import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -23,7 +26,7 @@ public final class Host implements StateMachine {
 
     record Output(String stream, Position trimmed, Position last) {}
 
-    record Positions(List<NodeStatus.Input> inputs, List<Output> outputs) {}
+    record Positions(List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked) {}
 
     private static final Envelope<Positions> POSITIONS = new Envelope<>(Positions.class);
 
@@ -31,6 +34,7 @@ public final class Host implements StateMachine {
     private final Function<Outboxes, Machine> factory;
     private final Observer observer;
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
+    private final Set<Identity> revoked = new LinkedHashSet<>();
     private Machine machine;
 
     public Host(Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
@@ -49,6 +53,11 @@ public final class Host implements StateMachine {
     public Inlet inlet(String stream) {
         Inlet inlet = inlets.get(stream);
         return inlet != null ? inlet : new Inlet(stream);
+    }
+
+    /** Keys that this group refuses. */
+    public Set<Identity> revoked() {
+        return revoked;
     }
 
     public List<NodeStatus.Input> inputs() {
@@ -74,8 +83,10 @@ public final class Host implements StateMachine {
             refusal = open(fence.stream()).fence(fence.epoch());
         } else if (command instanceof LogCommand.Trim trim) {
             trim(trim);
-        } else {
-            reply = machine.onCommand(((LogCommand.Call) command).body(), timeMs);
+        } else if (command instanceof LogCommand.Call call) {
+            reply = machine.onCommand(call.body(), timeMs);
+        } else if (command instanceof LogCommand.Revoke revoke) {
+            revoked.add(revoke.key());
         }
         observer.onApplied(index, refusal == null && reply == null ? Applied.DONE : new Applied(refusal, reply));
     }
@@ -114,6 +125,8 @@ public final class Host implements StateMachine {
             throw new IllegalStateException("the machine did not read its whole image");
         }
         machine = restored;
+        revoked.clear();
+        revoked.addAll(positions.revoked);
         inlets.clear();
         positions.inputs.forEach(input -> inlets.put(input.name(), new Inlet(input)));
         positions.outputs.forEach(output -> buffers.named(output.stream).skipTo(output.trimmed, output.last));
@@ -127,7 +140,8 @@ public final class Host implements StateMachine {
                 buffers.all().stream()
                         .filter(buffer -> buffer.lastId() > 0)
                         .map(buffer -> new Output(buffer.name(), buffer.trimmed(), buffer.last()))
-                        .toList());
+                        .toList(),
+                List.copyOf(revoked));
     }
 
     private Inlet open(String stream) {

@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Epoch;
@@ -27,6 +28,13 @@ public sealed interface LogCommand {
 
     @Tag(5)
     record Call(DirectBuffer body) implements LogCommand {}
+
+    @Tag(7)
+    record Revoke(Identity by, Identity key) implements LogCommand {}
+
+    /** Records an operator's action, and changes nothing. */
+    @Tag(8)
+    record Note(Identity by, String action) implements LogCommand {}
 
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}

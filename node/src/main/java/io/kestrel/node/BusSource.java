@@ -1,0 +1,83 @@
+package io.kestrel.node;
+
+import io.kestrel.client.Caller;
+import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscription;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Position;
+import io.kestrel.stream.Source;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** Reads a stream from the built-in bus, as one of its named consumers. */
+final class BusSource implements Source, Caller.Answer {
+    private final Subscription subscription;
+    private final Caller caller;
+    private final String stream;
+    private final String consumer;
+    private long sentId;
+    private long committedId;
+    private int repeats;
+
+    BusSource(Platform platform, List<Member> bus, Key key, String stream, String consumer) {
+        this.subscription = new Subscription(platform, bus, key, stream);
+        this.caller = new Caller(platform, bus, key);
+        this.stream = stream;
+        this.consumer = consumer;
+    }
+
+    @Override
+    public void readAfter(Position position, Sink sink) {
+        subscription.read(Chain.after(position), new Subscription.Sink() {
+            @Override
+            public void onBlock(Block block) {
+                sink.onBlock(block);
+            }
+
+            @Override
+            public void onFailure(KestrelException cause) {
+                sink.onFailure(String.valueOf(cause.getMessage()));
+            }
+        });
+    }
+
+    @Override
+    public void credit(int bytes) {
+        subscription.credit(bytes);
+    }
+
+    /** An unchanged cursor is sent again now and then, in case the bus has been restored to an older one. */
+    @Override
+    public void commit(long id) {
+        if (caller.unanswered() == 0 && id > 0 && (id > committedId || ++repeats % 25 == 0)) {
+            sentId = id;
+            caller.call(false, BusCall.CODEC.encode(new BusCall.Commit(stream, consumer, id)), this);
+        }
+    }
+
+    @Override
+    public void onReply(DirectBuffer body) {
+        committedId = BusCall.Cursors.CODEC.decode(body).error().isEmpty() ? sentId : 0;
+    }
+
+    @Override
+    public void onRejected(String cause) {
+        committedId = 0;
+    }
+
+    @Override
+    public void release() {
+        subscription.release();
+    }
+
+    @Override
+    public void poll(long nowNs) {
+        subscription.poll(nowNs);
+        caller.poll(nowNs);
+    }
+}

@@ -1,0 +1,225 @@
+package io.kestrel.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Replica;
+import io.kestrel.stream.Applied;
+import io.kestrel.stream.LogCommand;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's handling of what clients want in the log: fences, blocks, calls and gateways' batches. */
+final class Requests {
+    private static final long MAX_UNANSWERED_BYTES = 128 << 20;
+
+    /** What a request costs to keep, apart from its body. */
+    private static final int OVERHEAD_BYTES = 256;
+
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
+
+    private final Parts parts;
+    private final Routes routes;
+    private final Valve valve;
+
+    /** Gateways with waiting batches, which take turns. */
+    private final Deque<Session> waiting = new ArrayDeque<>();
+
+    private Pressure pressure = Pressure.NONE;
+    private long nextPressureNs;
+
+    Requests(Parts parts, Routes routes, Valve valve) {
+        this.parts = parts;
+        this.routes = routes;
+        this.valve = valve;
+        this.nextPressureNs = parts.platform().nanoTime();
+    }
+
+    void poll(long nowNs) {
+        if (nowNs - nextPressureNs >= 0) {
+            nextPressureNs = nowNs + 10_000_000;
+            pressure = routes.pressure();
+        }
+        while (!waiting.isEmpty() && valve.isOpen()) {
+            Session session = waiting.removeFirst();
+            submit(session, session.batches.removeFirst());
+            if (!session.batches.isEmpty()) {
+                waiting.addLast(session);
+            }
+        }
+    }
+
+    void forget(Session session) {
+        waiting.remove(session);
+        session.batches.clear();
+        session.unansweredBytes = 0;
+    }
+
+    void onSubmit(Session session, DirectBuffer batch) {
+        session.require(
+                session.scope() == Scope.NODE && parts.kind().equals("oms"), "submit requests to " + parts.group());
+        session.submitting = true;
+        if (!parts.replica().isLeading()) {
+            // A later batch on this link could otherwise overtake the one that is dropped here.
+            session.link.close();
+            return;
+        }
+        charge(session, batch);
+        if (waiting.isEmpty() && valve.isOpen()) {
+            submit(session, batch);
+        } else {
+            if (session.batches.isEmpty()) {
+                waiting.addLast(session);
+            }
+            session.batches.addLast(Writer.copyOf(batch));
+        }
+    }
+
+    void onFence(Session session, NodeMessage.Fence fence) {
+        String stream = fence.stream();
+        long attempt = fence.attempt();
+        if (screen(session, stream, attempt, fence.epoch())) {
+            propose(
+                    session,
+                    new LogCommand.Fence(stream, fence.epoch()),
+                    charge(session, NOTHING),
+                    applied -> answer(session, stream, attempt, applied.refusal()));
+        }
+    }
+
+    void onAppend(Session session, NodeMessage.Append append) {
+        String stream = append.stream();
+        long attempt = append.attempt();
+        Block block = append.block();
+        if (!block.isIntact()) {
+            throw new MalformedException("the block after ID " + block.after().id() + " is damaged");
+        }
+        if (!screen(session, stream, attempt, append.epoch())) {
+            return;
+        }
+        if (block.count() == 0) {
+            answer(session, stream, attempt, parts.host().inlet(stream).check(append.epoch()));
+        } else {
+            propose(
+                    session,
+                    new LogCommand.Append(stream, append.epoch(), block),
+                    charge(session, block.messages()),
+                    applied -> answer(session, stream, attempt, applied.refusal()));
+        }
+    }
+
+    /** A node that does not lead stays silent: the caller is told of each new leader, and sends again. */
+    void onCall(Session session, NodeMessage.Call call) {
+        long number = call.call();
+        if (!parts.replica().isLeading()) {
+            return;
+        }
+        String refusal = parts.host().machine().vet(session.link.identity(), call.query(), call.body());
+        if (!refusal.isEmpty()) {
+            session.send(new NodeMessage.Rejected(number, refusal));
+            return;
+        }
+        int cost = charge(session, call.body());
+        if (call.query()) {
+            DirectBuffer body = Writer.copyOf(call.body());
+            parts.proposer().confirm(() -> {
+                session.unansweredBytes -= cost;
+                session.send(
+                        new NodeMessage.Reply(number, parts.host().machine().onQuery(body)));
+            });
+        } else {
+            propose(
+                    session,
+                    new LogCommand.Call(call.body()),
+                    cost,
+                    applied -> session.send(new NodeMessage.Reply(number, requireNonNull(applied.reply()))));
+        }
+    }
+
+    void onControl(Session session, NodeMessage.Control control) {
+        Runnable done = () -> session.send(new NodeMessage.Reply(control.call(), NOTHING));
+        String refusal = session.scope() == Scope.ADMIN ? parts.replica().control(control) : "this needs an admin key";
+        if (!refusal.isEmpty()) {
+            session.send(new NodeMessage.Rejected(control.call(), refusal));
+        } else if (control instanceof NodeMessage.Revoke revoke) {
+            propose(session, new LogCommand.Revoke(session.link.identity(), revoke.key()), 0, applied -> done.run());
+        } else if (control instanceof NodeMessage.ChangeMembers) {
+            propose(
+                    session,
+                    new LogCommand.Note(session.link.identity(), "changed the members"),
+                    0,
+                    applied -> done.run());
+        } else {
+            done.run();
+        }
+    }
+
+    private void submit(Session session, DirectBuffer batch) {
+        int bytes = batch.capacity();
+        propose(
+                session,
+                new LogCommand.Submit(batch),
+                bytes + OVERHEAD_BYTES,
+                applied -> session.send(new NodeMessage.Submitted(bytes)));
+    }
+
+    private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
+        parts.proposer().propose(command, applied -> {
+            session.unansweredBytes -= cost;
+            done.accept(applied);
+        });
+    }
+
+    private static int charge(Session session, DirectBuffer body) {
+        if (body.capacity() > Replica.MAX_BODY_BYTES) {
+            throw new MalformedException("a request is at most " + Replica.MAX_BODY_BYTES + " bytes");
+        }
+        int cost = body.capacity() + OVERHEAD_BYTES;
+        session.unansweredBytes += cost;
+        if (session.unansweredBytes > MAX_UNANSWERED_BYTES) {
+            throw new MalformedException("more than " + MAX_UNANSWERED_BYTES + " bytes are unanswered");
+        }
+        return cost;
+    }
+
+    /** Refuses what need not enter the log. Returns whether the request goes on. */
+    private boolean screen(Session session, String stream, long attempt, Epoch epoch) {
+        // The cluster's own streams come only from its nodes.
+        boolean guest = session.scope() == Scope.PUBLISH
+                && parts.kind().equals("bus")
+                && !stream.matches("(results|trades)-\\d+");
+        session.require(session.scope() == Scope.NODE || guest, "publish this stream to " + parts.group());
+        NodeMessage.Refusal refusal = !parts.replica().isLeading()
+                ? NodeMessage.Refusal.NOT_LEADER
+                : !epoch.cluster().equals(parts.config().id())
+                        ? NodeMessage.Refusal.OTHER_CLUSTER
+                        : !parts.host().machine().receives(stream) || (guest && pressure != Pressure.NONE)
+                                ? NodeMessage.Refusal.NOT_WANTED
+                                : null;
+        if (refusal != null) {
+            answer(session, stream, attempt, refusal);
+        }
+        return refusal == null;
+    }
+
+    private void answer(Session session, String stream, long attempt, NodeMessage.@Nullable Refusal refusal) {
+        if (refusal != null) {
+            session.send(new NodeMessage.Refused(stream, attempt, refusal));
+        } else {
+            Position tail = parts.host().inlet(stream).tail();
+            session.send(new NodeMessage.Tail(
+                    stream, attempt, tail, parts.host().machine().consumedId(stream, tail.id()), pressure));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.kestrel.node;
+
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.stream.MessageBuffer;
+import io.kestrel.stream.Proposer;
+import io.kestrel.stream.Publisher;
+import io.kestrel.stream.Trimmer;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Where one of a node's streams goes, and when it may be trimmed. */
+final class Route {
+    final MessageBuffer buffer;
+
+    private final List<Publisher> publishers;
+    private final LongSupplier consumedId;
+    private final Trimmer trimmer;
+    private Pressure pressure = Pressure.NONE;
+
+    /** A stream that is pushed to receivers, and trimmed once all of them have consumed it. */
+    Route(MessageBuffer buffer, Proposer proposer, List<Publisher> publishers, long marginNs) {
+        this(
+                buffer,
+                proposer,
+                publishers,
+                () -> publishers.stream().mapToLong(Publisher::consumedId).min().orElse(0),
+                marginNs);
+    }
+
+    /** A stream that readers subscribe to, and that is trimmed by a rule of its own. */
+    Route(MessageBuffer buffer, Proposer proposer, LongSupplier consumedId, long marginNs) {
+        this(buffer, proposer, List.of(), consumedId, marginNs);
+    }
+
+    private Route(
+            MessageBuffer buffer,
+            Proposer proposer,
+            List<Publisher> publishers,
+            LongSupplier consumedId,
+            long marginNs) {
+        this.buffer = buffer;
+        this.publishers = publishers;
+        this.consumedId = consumedId;
+        this.trimmer = new Trimmer(buffer, proposer, consumedId, marginNs);
+    }
+
+    void lead(@Nullable Epoch epoch, long nowNs) {
+        publishers.forEach(publisher -> publisher.lead(epoch));
+        trimmer.reset(nowNs);
+    }
+
+    boolean poll(long nowNs, boolean leading) {
+        boolean more = false;
+        for (Publisher publisher : publishers) {
+            more |= publisher.poll(nowNs);
+        }
+        if (leading) {
+            trimmer.poll(nowNs);
+        }
+        return more;
+    }
+
+    /** Cancel-only from 80% of the budget and full from 90%. Each ends 5% lower, so that the venue does not flap. */
+    Pressure pressure(long budgetBytes) {
+        long percent = buffer.heldBytes() * 100 / budgetBytes;
+        pressure = percent >= (pressure == Pressure.FULL ? 85 : 90)
+                ? Pressure.FULL
+                : percent >= (pressure == Pressure.NONE ? 80 : 75) ? Pressure.CANCEL_ONLY : Pressure.NONE;
+        return pressure;
+    }
+
+    Pressure receiverPressure() {
+        return publishers.stream().map(Publisher::pressure).reduce(Pressure.NONE, Pressure::worse);
+    }
+
+    NodeStatus.Output status() {
+        long publishedId =
+                publishers.stream().mapToLong(Publisher::publishedId).min().orElse(buffer.lastId());
+        String stuck = publishers.stream()
+                .map(Publisher::stuck)
+                .filter(cause -> !cause.isEmpty())
+                .collect(Collectors.joining("; "));
+        return new NodeStatus.Output(
+                buffer.name(),
+                buffer.last(),
+                buffer.trimmed(),
+                publishedId,
+                Math.max(buffer.trimmed().id(), Math.min(consumedId.getAsLong(), buffer.lastId())),
+                buffer.heldBytes(),
+                buffer.diskReads(),
+                buffer.peerReads(),
+                stuck);
+    }
+}

@@ -1,0 +1,146 @@
+package io.kestrel.node;
+
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.BusAccess;
+import io.kestrel.stream.Intake;
+import io.kestrel.stream.MessageBuffer;
+import io.kestrel.stream.Proposer;
+import io.kestrel.stream.Publisher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The map of the exchange: where each of this group's streams goes, and what it reads from the bus. */
+final class Routes {
+    private final Parts parts;
+    private final BuiltInBus groups;
+    private final BusAccess bus;
+    private final NavigableMap<String, Route> routes = new TreeMap<>();
+    private final List<Intake> intakes = new ArrayList<>();
+    private @Nullable Epoch epoch;
+
+    Routes(Parts parts, BuiltInBus groups, BusAccess bus) {
+        this.parts = parts;
+        this.groups = groups;
+        this.bus = bus;
+        if (parts.kind().equals("oms")) {
+            for (int matching = 1; matching <= parts.config().groups("matching"); matching++) {
+                String results = Streams.results(matching);
+                intakes.add(new Intake(
+                        parts.platform(), results, bus.source(results, parts.group()), parts.host(), parts.proposer()));
+            }
+        }
+    }
+
+    private Route routeOf(MessageBuffer buffer) {
+        String stream = buffer.name();
+        Proposer proposer = parts.proposer();
+        if (parts.kind().equals("bus")) {
+            return new Route(buffer, proposer, () -> parts.host().machine().trimLimit(stream), groups.trimMarginNs());
+        }
+        // A group's commit is durable, so what goes straight to one needs no margin.
+        return switch (Streams.kind(stream)) {
+            case "orders" ->
+                new Route(buffer, proposer, List.of(toGroup(buffer, "matching-" + Streams.destination(stream))), 0);
+            case "receipts" ->
+                new Route(
+                        buffer,
+                        proposer,
+                        IntStream.rangeClosed(1, parts.config().groups("oms"))
+                                .mapToObj(oms -> toGroup(buffer, "oms-" + oms))
+                                .toList(),
+                        0);
+            case "reports" ->
+                new Route(
+                        buffer,
+                        proposer,
+                        () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes()),
+                        0);
+            default ->
+                new Route(
+                        buffer,
+                        proposer,
+                        List.of(new Publisher(parts.platform(), buffer, bus.receiver(stream), "the bus", proposer)),
+                        bus.trimMarginNs());
+        };
+    }
+
+    private Publisher toGroup(MessageBuffer buffer, String group) {
+        return new Publisher(
+                parts.platform(), buffer, groups.receiverAt(group, buffer.name()), group, parts.proposer());
+    }
+
+    /** Starts publishing under an epoch, or stops if it is null. */
+    void lead(@Nullable Epoch newEpoch) {
+        epoch = newEpoch;
+        routes.values().forEach(route -> route.lead(epoch, parts.platform().nanoTime()));
+        intakes.forEach(intake -> intake.lead(epoch != null));
+    }
+
+    /** Followers poll too, to keep their standby links open. Returns whether work is left. */
+    boolean poll(long nowNs) {
+        if (routes.size() < parts.buffers().all().size()) {
+            for (MessageBuffer buffer : parts.buffers().all()) {
+                if (!routes.containsKey(buffer.name())) {
+                    Route route = routeOf(buffer);
+                    route.lead(epoch, nowNs);
+                    routes.put(buffer.name(), route);
+                }
+            }
+        }
+        boolean more = false;
+        for (Route route : routes.values()) {
+            more |= route.poll(nowNs, epoch != null);
+        }
+        for (Intake intake : intakes) {
+            intake.poll(nowNs);
+        }
+        return more;
+    }
+
+    /** The worst of this node's disk, its log, its streams and the bus behind them. Orders and reports are apart. */
+    Pressure pressure() {
+        long budgetBytes = parts.config().tuning().streamBudgetBytes();
+        long reserveBytes = Math.min(budgetBytes / 10, 1L << 30);
+        long freeBytes = parts.buffers().freeBytes();
+        Pressure worst = freeBytes < reserveBytes || parts.replica().isLogFull()
+                ? Pressure.FULL
+                : freeBytes < 2 * reserveBytes ? Pressure.CANCEL_ONLY : Pressure.NONE;
+        for (Route route : routes.values()) {
+            String stream = route.buffer.name();
+            if (parts.kind().equals("bus") || stream.startsWith("receipts-")) {
+                worst = worst.worse(route.pressure(budgetBytes));
+            } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-")) {
+                worst = worst.worse(route.pressure(budgetBytes)).worse(route.receiverPressure());
+            }
+        }
+        return worst;
+    }
+
+    /** The worse of one stream's own pressure and its receiver's. */
+    Pressure pressure(String stream) {
+        Route route = routes.get(stream);
+        return route == null
+                ? Pressure.NONE
+                : route.pressure(parts.config().tuning().streamBudgetBytes()).worse(route.receiverPressure());
+    }
+
+    List<NodeStatus.Output> outputs() {
+        return routes.values().stream().map(Route::status).toList();
+    }
+
+    /** Why a stream cannot be read from the bus, or empty. */
+    String intakeTrouble() {
+        return intakes.stream()
+                .map(Intake::stuck)
+                .filter(cause -> !cause.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+}

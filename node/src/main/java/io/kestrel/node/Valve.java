@@ -1,0 +1,75 @@
+package io.kestrel.node;
+
+import io.kestrel.oms.OmsMachine;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.LogCommand;
+import java.util.List;
+
+/**
+ * The order-management leader's control of its input. It holds gateways' batches back while matching is behind, and
+ * puts the streams' pressure into the log, where it makes the venue cancel-only or closes it.
+ */
+final class Valve {
+    private static final long EVERY_NS = 50_000_000;
+    private static final long TICK_NS = 250_000_000;
+
+    /** Orders that may wait for every matching group before new ones wait at the gateways instead. */
+    private static final long BACKLOG_ORDERS = 100_000;
+
+    private final Parts parts;
+    private final Routes routes;
+    private long nextNs;
+    private long nextTickNs;
+
+    Valve(Parts parts, Routes routes) {
+        this.parts = parts;
+        this.routes = routes;
+        this.nextNs = parts.platform().nanoTime();
+        this.nextTickNs = nextNs;
+    }
+
+    /** One stalled matching group must not stop the others, so it alone closes nothing. */
+    boolean isOpen() {
+        if (!parts.replica().hasRoom()
+                || parts.replica().isLogFull()
+                || !(parts.host().machine() instanceof OmsMachine oms)) {
+            return false;
+        }
+        List<Integer> groups = oms.matchingGroups();
+        for (int group : groups) {
+            if (oms.awaitingReceipt(group) < BACKLOG_ORDERS) {
+                return true;
+            }
+        }
+        return groups.isEmpty();
+    }
+
+    void poll(long nowNs) {
+        if (nowNs - nextNs < 0 || !parts.replica().hasRoom() || !(parts.host().machine() instanceof OmsMachine oms)) {
+            return;
+        }
+        nextNs = nowNs + EVERY_NS;
+        set(oms, 0, routes.pressure());
+        for (int group : oms.matchingGroups()) {
+            set(oms, group, routes.pressure(Streams.orders(Streams.source(parts.group()), group)));
+        }
+        if (oms.needsTicks() && nowNs - nextTickNs >= 0) {
+            nextTickNs = nowNs + TICK_NS;
+            propose(new OmsCall.Tick());
+        }
+    }
+
+    private void set(OmsMachine oms, int group, Pressure level) {
+        if (oms.pressure(group) != level) {
+            parts.platform()
+                    .log("pressure on " + (group == 0 ? "the venue" : "matching-" + group) + " is now " + level);
+            propose(new OmsCall.SetPressure(group, level));
+        }
+    }
+
+    private void propose(OmsCall call) {
+        parts.proposer().propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
+    }
+}
