@@ -44,9 +44,16 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private volatile boolean running = true;
+    private volatile boolean failed;
 
     /** What the loops of one program share. Only a server has keys to check. */
-    record Host(@Nullable Keys keys, Tls tls, Ports ports, Consumer<String> log, Consumer<Throwable> fatal) {}
+    record Host(
+            @Nullable Keys keys,
+            Tls tls,
+            long handshakeMs,
+            Ports ports,
+            Consumer<String> log,
+            Consumer<Throwable> fatal) {}
 
     private EventLoop(String name, Host host) {
         this.host = host;
@@ -65,13 +72,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     /** Starts a loop that can listen. If an exception escapes, it goes to {@code fatal} and the loop ends. */
     public static EventLoop server(String name, Keys keys, Tls tls, Consumer<String> log, Consumer<Throwable> fatal) {
-        return start(name, new Host(keys, tls, new Ports(), log, fatal));
+        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new Ports(), log, fatal));
     }
 
     /** Starts a loop, on a daemon thread, that only connects. It logs to {@link System.Logger} at debug level. */
     public static EventLoop client(String name, Tls tls, Consumer<Throwable> fatal) {
         Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
-        return start(name, new Host(null, tls, new Ports(), log, fatal));
+        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new Ports(), log, fatal));
     }
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
@@ -79,7 +86,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         return start(name, host);
     }
 
-    private static EventLoop start(String name, Host host) {
+    static EventLoop start(String name, Host host) {
         EventLoop loop = new EventLoop(name, host);
         loop.thread.start();
         return loop;
@@ -192,6 +199,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     /** Ends the loop. Netty would log the exception and carry on, so every call into a program must lead here. */
     synchronized void fail(Throwable failure) {
         if (running) {
+            failed = true;
             running = false;
             host.fatal().accept(failure);
         }
@@ -235,7 +243,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);
         }
-        if (running) {
+        if (!failed) {
             network.flush();
         }
         return workLeft;

@@ -79,7 +79,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     /** Starts a link that the program hears of only if the handshake succeeds. */
     void accept(Handshake side) {
         handshake = side;
-        abortAfter(Handshake.LIMIT_MS, "the handshake with " + peer + " took over " + Handshake.LIMIT_MS + " ms");
+        abortAfter(network.handshakeMs(), "the handshake with " + peer + " took over " + network.handshakeMs() + " ms");
     }
 
     void attach(Channel socket, @Nullable ChannelHandler encryption) {
@@ -209,7 +209,11 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
         if (cause instanceof Error) {
             loop.fail(cause);
         }
-        abort("the link to " + peer + " failed: " + describe(cause));
+        String tlsFailure = Tls.explain(cause);
+        if (tlsFailure != null && !known && !closed) {
+            loop.log("closing the link with " + peer + ": " + tlsFailure);
+        }
+        abort("the link to " + peer + " failed: " + (tlsFailure != null ? tlsFailure : describe(cause)));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Worker;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.util.NetUtil;
@@ -61,6 +62,10 @@ final class TcpNetwork implements Network {
         return link;
     }
 
+    long handshakeMs() {
+        return host.handshakeMs();
+    }
+
     void markDirty(TcpLink link) {
         requireLoop();
         dirty.add(link);
@@ -75,7 +80,6 @@ final class TcpNetwork implements Network {
     /** Netty closes the sockets when its loop shuts down. */
     void close() {
         host.ports().leave(loop);
-        flush();
     }
 
     static SocketProtocolFamily familyOf(InetSocketAddress address) {
@@ -94,7 +98,7 @@ final class TcpNetwork implements Network {
             var encryption = host.tls().isRequiredFor(to) ? host.tls().client(address) : null;
             link.attach(new EpollSocketChannel(familyOf(to)), encryption);
             link.connect(to);
-        } catch (io.netty.channel.ChannelException | Tls.Unavailable e) {
+        } catch (ChannelException | Tls.Unavailable e) {
             link.abort("cannot connect to " + address + ": " + TcpLink.describe(e));
         }
     }

@@ -4,11 +4,14 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.Scope;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
@@ -107,9 +110,21 @@ public final class Tls {
         }
     }
 
+    /** The failure in an operator's words, or null if it is not one of TLS. */
+    static @Nullable String explain(Throwable failure) {
+        Throwable cause = failure instanceof DecoderException ? failure.getCause() : failure;
+        if (cause instanceof NotSslRecordException) {
+            return "the other end does not use TLS";
+        }
+        return cause instanceof SSLException ? "TLS: " + TcpLink.describe(cause) : null;
+    }
+
     private static SslContext build(SslContextBuilder builder, Path authority) {
         try {
-            return builder.trustManager(authority.toFile()).protocols(PROTOCOL).build();
+            return builder.trustManager(authority.toFile())
+                    .sslProvider(SslProvider.JDK)
+                    .protocols(PROTOCOL)
+                    .build();
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot set up TLS: " + TcpLink.describe(e), e);
         }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -17,7 +20,7 @@ class LinkTest {
     private final Loopback net = new Loopback();
 
     @AfterEach
-    void close() {
+    void close() throws IOException {
         net.close();
         assertThat(net.failure).isNotDone();
     }
@@ -59,7 +62,7 @@ class LinkTest {
     }
 
     @Test
-    void siblingsTakeConnectionsInTurnButAStrangerCannotBind() {
+    void siblingsTakeConnectionsInTurnButAStrangerCannotBind() throws IOException {
         try (EventLoop sibling = net.server.sibling("sibling");
                 Loopback other = new Loopback()) {
             Recorder first = net.listen();
@@ -74,7 +77,7 @@ class LinkTest {
     }
 
     @Test
-    void aRestartedServerBindsItsPortAtOnce() {
+    void aRestartedServerBindsItsPortAtOnce() throws IOException {
         net.listen();
         Recorder client = net.connect(TRADER);
         client.awaitOpen();
@@ -86,5 +89,88 @@ class LinkTest {
             net.connect(TRADER);
             assertThat(server.awaitOpen().identity()).isEqualTo(TRADER.identity());
         }
+    }
+
+    @Test
+    void aFrameOverTheLimitClosesTheLinkOnItsLengthAlone() throws IOException {
+        Recorder server = net.listen(net.server, 100, new Recorder());
+        try (RawPeer peer = net.dialRaw()) {
+            peer.logIn(Keys.format(TRADER));
+            peer.send(new byte[100]);
+            peer.sendLength(101);
+
+            assertThat(server.awaitFrame()).hasSize(100);
+            assertThat(server.awaitClose()).isEqualTo("a frame of 101 bytes is over the limit of 100");
+            assertThat(peer.isAtEnd()).isTrue();
+        }
+    }
+
+    @Test
+    void aMalformedFrameClosesOnlyItsLinkAndAfterTheLastWord() {
+        Recorder server = net.listen(net.server, 100, new Recorder() {
+            @Override
+            public void onFrame(Link link, DirectBuffer frame) {
+                link.send(frame);
+                throw new MalformedException("no such message");
+            }
+        });
+        Recorder client = net.connect(TRADER);
+        Link link = client.awaitOpen();
+        net.client.execute(() -> {
+            link.send(new UnsafeBuffer(new byte[] {1}));
+            link.send(new UnsafeBuffer(new byte[] {2}));
+        });
+
+        assertThat(client.awaitClose()).startsWith("closed by");
+        assertThat(client.awaitFrame()).containsExactly(1);
+        assertThat(client.heardNothing()).isTrue();
+        assertThat(server.awaitClose()).isEqualTo("no such message");
+        assertThat(net.log).singleElement().asString().contains("42 at 127.0.0.1", "no such message");
+        assertThat(net.connect(TRADER).awaitOpen()).isNotNull();
+    }
+
+    @Test
+    void aPausedReaderHoldsTheSenderBackAndLosesNothing() {
+        int frames = 16;
+        Recorder server = net.listen();
+        Link sender = net.connect(TRADER).awaitOpen();
+        Link reader = server.awaitOpen();
+        net.server.call(() -> {
+            reader.pauseReads(true);
+            return true;
+        });
+        net.client.execute(() -> {
+            for (int i = 0; i < frames; i++) {
+                sender.send(new UnsafeBuffer(new byte[Link.MAX_FRAME_BYTES]));
+            }
+        });
+
+        Loopback.awaitTurns(net.server, 10);
+        assertThat(net.client.call(sender::queuedBytes)).isGreaterThan(Link.MAX_FRAME_BYTES);
+        assertThat(server.heardNothing()).isTrue();
+
+        net.server.execute(() -> reader.pauseReads(false));
+        for (int i = 0; i < frames; i++) {
+            assertThat(server.awaitFrame()).hasSize(Link.MAX_FRAME_BYTES);
+        }
+        assertThat(net.client.call(sender::queuedBytes)).isZero();
+    }
+
+    @Test
+    void closingWhileConnectingGivesOneLaterCallback() {
+        net.listen();
+        Recorder client = new Recorder();
+        boolean quietInsideTheCall = net.client.call(() -> {
+            Link link = net.client.network().connect(net.address, TRADER, client);
+            link.send(new UnsafeBuffer(new byte[1]));
+            link.close();
+            link.close();
+            return client.heardNothing();
+        });
+
+        assertThat(quietInsideTheCall).isTrue();
+        assertThat(client.awaitClose()).isEqualTo("closed by this end");
+        Loopback.awaitTurns(net.client, 5);
+        assertThat(client.heardNothing()).isTrue();
     }
 }

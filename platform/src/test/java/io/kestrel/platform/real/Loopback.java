@@ -8,7 +8,8 @@ import io.kestrel.platform.Scope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,7 +19,8 @@ final class Loopback implements AutoCloseable {
     static final Keys KEYS = new Keys("0123456789abcdef0123456789abcdef");
     static final Key TRADER = KEYS.issue(new Identity(Scope.TRADE, "42", 1));
 
-    final Address address = freeAddress();
+    private final Socket reservation = new Socket();
+    final Address address = reservePort();
     final List<String> log = new CopyOnWriteArrayList<>();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final EventLoop server;
@@ -54,15 +56,31 @@ final class Loopback implements AutoCloseable {
         return heard;
     }
 
-    @Override
-    public void close() {
-        client.close();
-        server.close();
+    static void awaitTurns(EventLoop loop, int turns) {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        int[] left = {turns};
+        loop.execute(() -> loop.add(nowNs -> --left[0] == 0 && done.complete(true)));
+        done.join();
     }
 
-    private static Address freeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address("127.0.0.1", socket.getLocalPort());
+    /** A socket to the server with nothing between the test and the bytes. */
+    RawPeer dialRaw() throws IOException {
+        return new RawPeer(new Socket(address.host(), address.port()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        server.close();
+        reservation.close();
+    }
+
+    /** Holds a port without listening on it, so that no other process can have it while the test runs. */
+    private Address reservePort() {
+        try {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            return new Address("127.0.0.1", reservation.getLocalPort());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,33 @@
+package io.kestrel.platform.real;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Writes a new authority's files into a folder. */
+final class Certificates {
+    private final Authority authority = Authority.load(Authority.create("test").pem());
+    private final Path folder;
+    final Path authorityFile;
+
+    Certificates(Path parent) throws IOException {
+        folder = Files.createTempDirectory(parent, "tls");
+        authorityFile =
+                Files.writeString(folder.resolve("ca.pem"), authority.pem().certificate());
+    }
+
+    Tls client() {
+        return Tls.trusting(authorityFile).forced();
+    }
+
+    Tls node(String host) throws IOException {
+        return node(host, authorityFile);
+    }
+
+    Tls node(String host, Path trusted) throws IOException {
+        Authority.Pem pem = authority.issue("matching-1-a", host);
+        Path certificate = Files.writeString(folder.resolve("node.pem"), pem.certificate());
+        return Tls.node(trusted, certificate, Files.writeString(folder.resolve("node.key"), pem.privateKey()))
+                .forced();
+    }
+}

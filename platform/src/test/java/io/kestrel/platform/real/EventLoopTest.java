@@ -1,0 +1,125 @@
+package io.kestrel.platform.real;
+
+import static io.kestrel.platform.real.Loopback.TRADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.platform.DutyCycle;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Worker;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EventLoopTest {
+    private final Loopback net = new Loopback();
+    private final EventLoop loop = net.server;
+    private final RuntimeException bug = new IllegalStateException("planted");
+
+    @AfterEach
+    void close() throws IOException {
+        net.close();
+    }
+
+    @Test
+    void jobsRunInOrderOffTheLoopAndReportOnIt() {
+        List<String> events = new CopyOnWriteArrayList<>();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        loop.execute(() -> {
+            Worker worker = loop.worker("disk");
+            for (int i = 0; i < 2; i++) {
+                int job = i;
+                worker.call(
+                        () -> job + " " + Thread.currentThread().getName(),
+                        where -> events.add(where + " " + Thread.currentThread().getName()));
+            }
+            worker.run(() -> {}, () -> done.complete(true));
+        });
+        done.join();
+        assertThat(events).containsExactly("0 server-disk server", "1 server-disk server");
+    }
+
+    @Test
+    void aFailedJobEndsTheLoopAndNoLaterJobRuns() {
+        List<String> events = new CopyOnWriteArrayList<>();
+        loop.execute(() -> {
+            Worker worker = loop.worker("disk");
+            worker.run(
+                    () -> {
+                        throw new IOException("sync failed");
+                    },
+                    () -> events.add("synced"));
+            worker.run(() -> events.add("renamed"), () -> {});
+        });
+        loop.awaitEnd();
+        assertThat(net.failure.join()).hasMessage("sync failed");
+        assertThat(events).isEmpty();
+        assertThatThrownBy(() -> loop.call(() -> 1)).hasMessageContaining("has ended");
+    }
+
+    @Test
+    void aFailedDutyCycleEndsTheLoop() {
+        loop.execute(() -> loop.add(nowNs -> {
+            throw bug;
+        }));
+        assertThat(net.failure.join()).isSameAs(bug);
+        loop.awaitEnd();
+    }
+
+    @Test
+    void aListenerThatFailsSendsNothingOfItsLastTurn() {
+        net.listen(loop, 100, new Recorder() {
+            @Override
+            public void onFrame(Link link, DirectBuffer frame) {
+                link.send(frame);
+                throw bug;
+            }
+        });
+        Recorder client = net.connect(TRADER);
+        Link link = client.awaitOpen();
+        net.client.execute(() -> link.send(new UnsafeBuffer(new byte[1])));
+
+        assertThat(net.failure.join()).isSameAs(bug);
+        client.awaitClose();
+        assertThat(client.heardNothing()).isTrue();
+    }
+
+    @Test
+    void aCallThrowsToItsCallerAndTheLoopGoesOn() {
+        assertThatThrownBy(() -> loop.call(() -> {
+                    throw bug;
+                }))
+                .isSameAs(bug);
+        assertThat(loop.call(() -> 7)).isEqualTo(7);
+    }
+
+    @Test
+    void whatArrivedDuringAPauseIsReadBeforeTheDutyCyclesRun() throws IOException {
+        Recorder server = net.listen();
+        try (RawPeer peer = net.dialRaw()) {
+            peer.logIn(Keys.format(TRADER));
+            server.awaitOpen();
+            CompletableFuture<Boolean> heardFirst = new CompletableFuture<>();
+            loop.call(() -> {
+                peer.send(new byte[1]);
+                LockSupport.parkNanos(20 * DutyCycle.TICK_NS);
+                loop.add(nowNs -> heardFirst.complete(!server.heardNothing()));
+                return true;
+            });
+            assertThat(heardFirst.join()).isTrue();
+        }
+    }
+
+    @Test
+    void aPeersTextCannotForgeALogLine() {
+        assertThat(ServerLog.oneLine("a\nb\u001b[2J")).isEqualTo("a?b?[2J");
+    }
+}

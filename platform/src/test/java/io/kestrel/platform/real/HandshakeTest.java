@@ -1,0 +1,149 @@
+package io.kestrel.platform.real;
+
+import static io.kestrel.platform.real.Loopback.KEYS;
+import static io.kestrel.platform.real.Loopback.TRADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Scope;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HandshakeTest {
+    private static final String KEY = Keys.format(TRADER);
+
+    private final Loopback net = new Loopback();
+    private final Recorder server = net.listen();
+
+    @AfterEach
+    void close() throws IOException {
+        net.close();
+        assertThat(net.failure).isNotDone();
+    }
+
+    @Test
+    void aSecretOpensOnlyItsOwnIdentity() {
+        Key promoted = new Key(new Identity(Scope.ADMIN, "42", 1), TRADER.secret());
+        assertThat(net.connect(promoted).awaitClose()).isEqualTo("refused: wrong key: the secret is not that of 42");
+        assertThat(server.heardNothing()).isTrue();
+    }
+
+    @Test
+    void aKeyOfAnotherClusterIsToldSo() {
+        Key foreign = new Keys(Keys.newClusterSecret()).issue(TRADER.identity());
+        assertThat(net.connect(foreign).awaitClose()).startsWith("refused: other cluster");
+        assertThat(server.heardNothing()).isTrue();
+    }
+
+    @Test
+    void aClientThatIsTooNewLearnsBothRanges() throws IOException {
+        try (RawPeer peer = net.dialRaw()) {
+            peer.send(RawPeer.hello(200, 201, KEY));
+            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 200 to 201, the server 1 to 1");
+        }
+    }
+
+    @Test
+    void aProofWorksOnlyOnce() throws IOException {
+        try (RawPeer first = net.dialRaw();
+                RawPeer second = net.dialRaw()) {
+            byte[] proof = first.logIn(KEY);
+            second.send(RawPeer.hello(1, 9, KEY));
+            second.receive();
+            second.send(proof);
+            assertThat(second.receiveRefusal()).startsWith("wrong key");
+        }
+    }
+
+    @Test
+    void aLargeFrameIsRefusedBeforeLogin() throws IOException {
+        for (int length : new int[] {513, Integer.MAX_VALUE, -1}) {
+            try (RawPeer peer = net.dialRaw()) {
+                peer.sendLength(length);
+                assertThat(peer.receiveRefusal()).endsWith("over the limit of 512");
+            }
+        }
+    }
+
+    @Test
+    void noDamagedHelloGetsIn() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] good = RawPeer.hello(1, 1, KEY);
+        for (int i = 0; i < 200; i++) {
+            byte[] hello = Arrays.copyOf(good, random.nextBoolean() ? good.length : random.nextInt(good.length + 9));
+            if (hello.length == good.length) {
+                hello[random.nextInt(hello.length)] ^= (byte) random.nextInt(1, 256);
+            }
+            try (RawPeer peer = net.dialRaw()) {
+                peer.send(hello);
+                byte[] reply = peer.receive();
+                if (reply[0] == Handshake.CHALLENGE) {
+                    peer.send(RawPeer.signed(2, KEY, good, reply));
+                    reply = peer.receive();
+                }
+                assertThat(reply).startsWith(Handshake.REFUSAL);
+            }
+        }
+        assertThat(server.heardNothing()).isTrue();
+    }
+
+    @Test
+    void aServerThatEchoesTheProofIsNotBelieved() throws IOException {
+        try (ServerSocket impostor = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+            Recorder client = net.connect(new Address("127.0.0.1", impostor.getLocalPort()), TRADER);
+            try (RawPeer peer = new RawPeer(impostor.accept())) {
+                peer.receive();
+                peer.send(Arrays.copyOf(new byte[] {1, 1}, 18));
+                byte[] echo = peer.receive();
+                echo[0] = Handshake.WELCOME;
+                peer.send(echo);
+                assertThat(client.awaitClose()).startsWith("the server could not prove");
+                assertThat(client.heardNothing()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aSilentStrangerIsDroppedAndASilentMemberKept() throws IOException {
+        net.server.close();
+        var impatient = new EventLoop.Host(KEYS, Tls.NONE, 1000, new Ports(), net.log::add, net.failure::complete);
+        try (EventLoop loop = EventLoop.start("impatient", impatient)) {
+            Recorder heard = net.listen(loop, 100, new Recorder());
+            try (RawPeer member = net.dialRaw()) {
+                member.logIn(KEY);
+                try (RawPeer stranger = net.dialRaw()) {
+                    assertThat(stranger.isAtEnd()).isTrue();
+                }
+                member.send(new byte[] {7});
+                assertThat(heard.awaitFrame()).containsExactly(7);
+            }
+        }
+    }
+
+    @Test
+    void aTextKeyIsCheckedInEveryCharacter() {
+        assertThat(Keys.parse(KEY + "\n")).isEqualTo(TRADER);
+        assertThat(KEYS.verify(KEY)).isEqualTo(TRADER.identity());
+        for (int i = 0; i < KEY.length(); i++) {
+            String changed = KEY.substring(0, i) + (KEY.charAt(i) == '5' ? '6' : '5') + KEY.substring(i + 1);
+            assertThatThrownBy(() -> KEYS.verify(changed))
+                    .isInstanceOf(MalformedException.class)
+                    .hasMessageNotContaining(KEY.substring(KEY.length() - 40, KEY.length() - 20));
+        }
+    }
+
+    @Test
+    void aSubjectCannotSpillIntoTheOtherFields() {
+        assertThatThrownBy(() -> KEYS.issue(new Identity(Scope.READ, "a:1", 1))).hasMessageContaining("'a:1'");
+        assertThatThrownBy(() -> new Keys("short")).hasMessageContaining("at least 32");
+    }
+}
