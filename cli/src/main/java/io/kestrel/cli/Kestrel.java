@@ -69,6 +69,14 @@ public final class Kestrel {
             MaintenanceCommands.ReplaceDisk.class,
             MaintenanceCommands.Members.class,
             MaintenanceCommands.ForceAdmission.class,
+            // Load and checks
+            DemoCommand.class,
+            BenchCommand.class,
+            TapeCommand.class,
+            LoadCommand.class,
+            PlayerCommand.class,
+            CheckCommand.class,
+            VerifyCommand.class,
             CommandLine.HelpCommand.class);
 
     private Kestrel() {}

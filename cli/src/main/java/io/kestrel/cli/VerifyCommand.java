@@ -1,0 +1,17 @@
+package io.kestrel.cli;
+
+import io.kestrel.lab.verify.Verifier;
+import io.kestrel.operations.Cluster;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "verify",
+        description = "Check the ID chains, that replicas, bus and ledgers agree, and that funds reconcile.")
+final class VerifyCommand extends ClusterCommand {
+    @Override
+    void run(Cluster cluster) throws IOException {
+        Verifier.verify(cluster, System.out::println);
+        System.out.println("ok");
+    }
+}

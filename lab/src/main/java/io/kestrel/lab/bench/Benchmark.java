@@ -1,0 +1,64 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.lab.tape.Generator;
+import io.kestrel.lab.tape.Workload;
+import io.kestrel.operations.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * A trial of a generated workload, and its figures.
+ *
+ * @param workload includes the warm-up, which is played and checked but left out of the figures
+ * @param faults timed from the end of the warm-up
+ */
+public record Benchmark(Workload workload, int warmUpSeconds, List<Fault> faults) {
+    private static final long US_PER_SECOND = 1_000_000;
+    private static final int FULL_RATE = 300_000;
+    private static final int FULL_CONNECTIONS = 40_000;
+    private static final int FULL_CORES = 24;
+
+    /** The tape, the record and the reference matcher's books, in this process and its players. */
+    private static final long HEAP_BYTES_PER_REQUEST = 300;
+
+    public Benchmark {
+        int seconds = workload.seconds() - warmUpSeconds;
+        for (Fault fault : faults) {
+            if (fault.at().toSeconds() >= seconds) {
+                throw new IllegalArgumentException("a fault at " + fault.at().toMillis() / 1e3 + " s is not within the "
+                        + seconds + " s of the run");
+            }
+        }
+    }
+
+    /** The exchange's 300,000 requests a second, or less if the machine lacks the cores or the memory for so long a run. */
+    public static int rateFor(Host host, int seconds) {
+        long byCores = host.cores() >= FULL_CORES ? FULL_RATE : host.cores() * 5_000L;
+        long byMemory =
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST / Math.max(1, seconds) / 1_000 * 1_000;
+        return (int) Math.max(1_000, Math.min(byCores, byMemory));
+    }
+
+    public static int connectionsFor(Host host) {
+        return host.cores() >= FULL_CORES ? FULL_CONNECTIONS : host.cores() * 250;
+    }
+
+    /** Makes the tape and the trial that plays it. */
+    public Trial prepare(ScratchCluster scratch, Consumer<String> log) {
+        for (Fault fault : faults) {
+            if (scratch.cluster().config().members(fault.group()).isEmpty()) {
+                throw new IllegalArgumentException(
+                        "a fault names " + fault.group() + ", which this cluster does not have");
+            }
+        }
+        log.accept(String.format(Locale.ROOT, "Generating %,d requests", workload.requests()));
+        return new Trial(scratch, Generator.generate(workload), log)
+                .script(Fault.script(faults, Duration.ofSeconds(warmUpSeconds)));
+    }
+
+    public Figures figures(Trial.Findings findings) {
+        return new Figures(this, findings, warmUpSeconds * US_PER_SECOND, workload.seconds() * US_PER_SECOND);
+    }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.lab.csv.Column;
+import io.kestrel.operations.NodeProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One node killed and started again, or frozen and woken.
+ *
+ * @param leader whether it strikes the group's leader, or else a follower, gateway or ledger
+ */
+public record Fault(Kind kind, String group, boolean leader, Duration at, Duration lasts) {
+    public static final Duration USUAL_LENGTH = Duration.ofSeconds(3);
+
+    private static final String SECONDS = "([0-9]{1,6}(?:\\.[0-9]{1,3})?)";
+    private static final Pattern FORM =
+            Pattern.compile("(kill|freeze):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@"
+                    + SECONDS + "(?:\\+" + SECONDS + ")?");
+
+    /** SIGKILL or SIGSTOP. */
+    public enum Kind {
+        KILL,
+        FREEZE
+    }
+
+    /** Reads {@code KIND:GROUP[/follower]@SECONDS[+SECONDS]}, such as {@code freeze:bus-1@20+0.5}. */
+    public static Fault parse(String text) {
+        Matcher form = FORM.matcher(text);
+        if (!form.matches()) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not a fault such as kill:matching@15, freeze:bus-1@30+0.5,"
+                            + " kill:oms/follower@10 or kill:gateway@20");
+        }
+        String replicated = form.group(3);
+        return new Fault(
+                Kind.valueOf(form.group(1).toUpperCase(Locale.ROOT)),
+                replicated == null ? form.group(2) : replicated.contains("-") ? replicated : replicated + "-1",
+                replicated != null && form.group(4) == null,
+                Duration.parse("PT" + form.group(5) + "S"),
+                form.group(6) == null ? USUAL_LENGTH : Duration.parse("PT" + form.group(6) + "S"));
+    }
+
+    public static Fault killLeader(String group, Duration at) {
+        return new Fault(Kind.KILL, group, true, at, USUAL_LENGTH);
+    }
+
+    /** Deals the faults, which may overlap, with their times counted from {@code origin} on the tape's clock. */
+    public static Script script(List<Fault> faults, Duration origin) {
+        return scene -> {
+            List<Step> steps = new ArrayList<>();
+            for (Fault fault : faults) {
+                List<NodeProcess> victim = new ArrayList<>();
+                steps.add(new Step(fault.at, now -> victim.add(fault.strike(now))));
+                steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get(0))));
+            }
+            steps.sort(Comparator.comparing(Step::at));
+            for (Step step : steps) {
+                scene.sleepUntil(origin.plus(step.at));
+                step.action.run(scene);
+            }
+        };
+    }
+
+    private record Step(Duration at, Script action) {}
+
+    private NodeProcess strike(Scene scene) throws IOException {
+        NodeProcess victim = leader ? scene.leader(group) : scene.nonLeader(group);
+        scene.mark(Column.spell(kind) + " " + victim.node().name() + (leader ? " (leader)" : ""));
+        if (kind == Kind.KILL) {
+            victim.kill();
+        } else {
+            victim.pause();
+        }
+        return victim;
+    }
+
+    private void undo(Scene scene, NodeProcess victim) throws IOException {
+        scene.note((kind == Kind.KILL ? "restart " : "wake ") + victim.node().name());
+        if (kind == Kind.KILL) {
+            victim.awaitExit();
+            victim.start();
+        } else {
+            victim.resume();
+        }
+    }
+}

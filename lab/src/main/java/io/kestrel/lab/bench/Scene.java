@@ -1,0 +1,90 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.lab.Threads;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.NodeProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A script's view of a running trial. */
+public final class Scene {
+    private static final Duration FIND = Duration.ofSeconds(30);
+
+    private final Cluster cluster;
+    private final long startNs;
+    private final Consumer<String> log;
+    private final List<Mark> marks = new CopyOnWriteArrayList<>();
+
+    /** A fault, and when it struck on the tape's clock. */
+    public record Mark(String what, long tapeUs) {}
+
+    Scene(Cluster cluster, long startNs, Consumer<String> log) {
+        this.cluster = cluster;
+        this.startNs = startNs;
+        this.log = log;
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public long tapeUs() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
+    }
+
+    public void sleepUntil(Duration tapeTime) {
+        Threads.sleep(tapeTime.minusNanos(System.nanoTime() - startNs));
+    }
+
+    public NodeProcess leader(String group) throws IOException {
+        return find("a leader of " + group, status -> status.leader(group));
+    }
+
+    /** A follower, or a gateway or ledger that is serving. */
+    public NodeProcess nonLeader(String group) throws IOException {
+        return find(
+                "a working node of " + group + " that does not lead",
+                status -> status.group(group).stream()
+                        .filter(node -> node.isHealthy() && !node.leads())
+                        .findFirst());
+    }
+
+    /** Notes a fault, just before it is dealt. What follows is measured from here. */
+    public void mark(String what) {
+        note(what);
+        marks.add(new Mark(what, tapeUs()));
+    }
+
+    /** Tells the user something. */
+    public void note(String what) {
+        log.accept(String.format(Locale.ROOT, "%5.1f s  >> %s", tapeUs() / 1e6, what));
+    }
+
+    List<Mark> marks() {
+        return List.copyOf(marks);
+    }
+
+    private NodeProcess find(String what, Function<ClusterStatus, Optional<ClusterStatus.NodeState>> choose)
+            throws IOException {
+        List<String> found = new ArrayList<>();
+        if (!Await.until(
+                FIND,
+                () -> choose.apply(cluster.status())
+                        .map(node -> found.add(node.name()))
+                        .isPresent())) {
+            throw new KestrelException("there has not been " + what + " for " + FIND.toSeconds() + " s");
+        }
+        return cluster.process(found.get(0));
+    }
+}

@@ -1,0 +1,185 @@
+package io.kestrel.lab.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Waiting;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.lab.check.CheckedRecord;
+import io.kestrel.lab.check.RunRecord;
+import io.kestrel.lab.csv.TableWriter;
+import io.kestrel.lab.load.Load;
+import io.kestrel.lab.load.Progress;
+import io.kestrel.lab.load.Share;
+import io.kestrel.lab.tape.Funding;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.TapeFile;
+import io.kestrel.lab.verify.Verifier;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.NodeProcess;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a fresh cluster, plays a tape on it while a script deals faults, and then checks everything: every node is
+ * back, the cluster verifies, and each line of the clients' record is right. Benchmarks, the demo and drills are trials.
+ */
+public final class Trial {
+    private static final Duration RECOVERY = Duration.ofMinutes(2);
+
+    private final ScratchCluster scratch;
+    private final Cluster cluster;
+    private final Tape tape;
+    private final Consumer<String> log;
+    private Funding funding = Funding.AMPLE;
+    private Set<Outcome> allowed = Set.of();
+    private Script script = scene -> {};
+    private int threads;
+    private @Nullable Path recordFolder;
+
+    /**
+     * What a trial found, all of it checked.
+     *
+     * @param before with {@code after}: the cluster as the tape began, and once it had recovered and been verified
+     */
+    public record Findings(
+            CheckedRecord record,
+            Load.Played played,
+            List<Scene.Mark> faults,
+            CpuMeter cpu,
+            ClusterStatus before,
+            ClusterStatus after) {}
+
+    public Trial(ScratchCluster scratch, Tape tape, Consumer<String> log) {
+        this.scratch = scratch;
+        this.cluster = scratch.cluster();
+        this.tape = tape;
+        this.log = log;
+    }
+
+    public Trial funding(Funding deposits) {
+        funding = deposits;
+        return this;
+    }
+
+    /** Refusals that the script provokes. Any other refusal of a funded request fails the trial. */
+    public Trial allow(Set<Outcome> refusals) {
+        allowed = Set.copyOf(refusals);
+        return this;
+    }
+
+    /** The script must leave every node running. The trial waits for it, also after the tape has ended. */
+    public Trial script(Script faults) {
+        script = faults;
+        return this;
+    }
+
+    /** See {@link Load.Options}. */
+    public Trial threads(int count) {
+        threads = count;
+        return this;
+    }
+
+    /** Writes the record, and the tape as {@code tape.csv}, before checking them. */
+    public Trial saveIn(@Nullable Path folder) {
+        if (folder != null) {
+            RunRecord.prepare(folder);
+        }
+        recordFolder = folder;
+        return this;
+    }
+
+    /** If it throws, the nodes' logs are kept. */
+    public Findings run() throws IOException {
+        try {
+            return runAndCheck();
+        } catch (IOException | RuntimeException e) {
+            if (!scratch.isClosing()) {
+                log.accept("The nodes' logs are kept in " + scratch.keepLogs());
+            }
+            throw e;
+        }
+    }
+
+    private Findings runAndCheck() throws IOException {
+        Load.Options options = new Load.Options(funding, true, false, Share.WHOLE, threads);
+        log.accept("Starting " + cluster.config().nodes().size() + " processes in " + scratch.folder() + " ("
+                + Files.getFileStore(scratch.folder()).type() + ")");
+        Waiting.forResult(scratch.inBackground("up", cluster::up));
+        ClusterStatus before = cluster.status();
+        log.accept("Depositing and connecting");
+        Director director = new Director();
+        Load.Played played = Load.play(cluster, tape, options, director);
+        Waiting.forResult(director.scriptEnd);
+        save(played.record());
+        awaitRecovery();
+        log.accept("Verifying the cluster");
+        Verifier.verify(cluster, finding -> log.accept("  " + finding));
+        ClusterStatus after = cluster.status();
+        log.accept("Checking every answer, result, trade and balance against a reference matcher");
+        CheckedRecord record = CheckedRecord.check(tape, played.record(), funding, allowed);
+        return new Findings(
+                record, played, requireNonNull(director.scene).marks(), requireNonNull(director.cpu), before, after);
+    }
+
+    private void save(RunRecord record) throws IOException {
+        if (recordFolder != null) {
+            record.write(recordFolder);
+            try (TableWriter out = TableWriter.create(recordFolder.resolve("tape.csv"), TapeFile.COLUMNS)) {
+                TapeFile.write(tape, out);
+            }
+        }
+    }
+
+    private void awaitRecovery() throws IOException {
+        for (NodeConfig node : cluster.config().nodes()) {
+            NodeProcess process = cluster.process(node.name());
+            boolean settled = Await.until(
+                    RECOVERY,
+                    () -> !process.isRunning()
+                            || cluster.status().node(node.name()).isHealthy());
+            if (!process.isRunning()) {
+                throw process.exited();
+            }
+            if (!settled) {
+                ClusterStatus.NodeState state = cluster.status().node(node.name());
+                throw new KestrelException(node.name() + " is still " + state.role() + " after " + RECOVERY.toSeconds()
+                        + " s: " + state.note());
+            }
+        }
+    }
+
+    private final class Director implements Load.Observer {
+        private CompletableFuture<Boolean> scriptEnd = new CompletableFuture<>();
+        private @Nullable Scene scene;
+        private @Nullable CpuMeter cpu;
+
+        @Override
+        public void onStarted(long startNs, List<ProcessHandle> players) {
+            Scene started = new Scene(cluster, startNs, log);
+            scene = started;
+            scriptEnd = scratch.inBackground("script", () -> script.run(started));
+            cpu = new CpuMeter(cluster, players);
+            cpu.sample(0);
+        }
+
+        @Override
+        public void onProgress(Progress progress) {
+            if (scriptEnd.isCompletedExceptionally()) {
+                Waiting.forResult(scriptEnd);
+            }
+            requireNonNull(cpu).sample(progress.tapeUs());
+            log.accept(progress.toString());
+        }
+    }
+}

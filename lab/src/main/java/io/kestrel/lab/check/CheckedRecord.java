@@ -1,0 +1,109 @@
+package io.kestrel.lab.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.lab.csv.Table;
+import io.kestrel.lab.tape.Funding;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.TapeIndex;
+import io.kestrel.protocol.Outcome;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A record in which every answer, result, trade and balance has been found right for its tape. */
+public final class CheckedRecord {
+    private final Tape tape;
+    private final RunRecord record;
+    private final Answers answers;
+
+    /** For each matching group, the tape row that caused each result. */
+    private final Map<Integer, int[]> causes = new TreeMap<>();
+
+    /** Hears one answer, result or trade. Those of one stream come in their order. */
+    @FunctionalInterface
+    public interface Arrivals {
+        void accept(int stream, long dueUs, long seenUs);
+    }
+
+    private CheckedRecord(Tape tape, RunRecord record, Answers answers) {
+        this.tape = tape;
+        this.record = record;
+        this.answers = answers;
+    }
+
+    /**
+     * Checks a record against its tape and opening balances.
+     *
+     * @param allowed refusals that the run provoked on purpose
+     * @throws BrokenPromiseException with the first evidence found
+     */
+    public static CheckedRecord check(Tape tape, RunRecord record, Funding funding, Set<Outcome> allowed) {
+        TapeIndex index = new TapeIndex(tape);
+        Answers answers = new Answers(tape, index, record.answers());
+        CheckedRecord checked = new CheckedRecord(tape, record, answers);
+        Map<Integer, int[]> inputs = answers.inputs();
+        record.matchingGroups().forEach(group -> inputs.putIfAbsent(group, new int[0]));
+        Funds funds = new Funds(tape, index, answers, funding);
+        funds.checkRefusals(allowed);
+        inputs.forEach((group, input) -> {
+            Replay replay = new Replay(tape, answers, group, input, record.results(group));
+            checked.causes.put(group, replay.causes());
+            replay.compare();
+            funds.apply(input, record.results(group), inputs.size() == 1);
+        });
+        new Settlement(tape, record, checked.causes).check();
+        funds.compare(record.balances());
+        return checked;
+    }
+
+    /** How many answers, results or trades there are. */
+    public long count(Stage stage) {
+        return switch (stage) {
+            case ANSWER -> tape.rows();
+            case BUS ->
+                record.matchingGroups().stream()
+                        .mapToLong(group -> record.results(group).rows())
+                        .sum();
+            case TRADE ->
+                record.omsGroups().stream()
+                        .mapToLong(group -> record.trades(group).rows())
+                        .sum();
+        };
+    }
+
+    /** How many requests had an outcome. */
+    public long count(Outcome outcome) {
+        return IntStream.range(0, tape.rows())
+                .filter(row -> answers.outcome(row) == outcome)
+                .count();
+    }
+
+    public void forEach(Stage stage, Arrivals arrivals) {
+        switch (stage) {
+            case ANSWER ->
+                IntStream.range(0, tape.rows())
+                        .forEach(row -> arrivals.accept(0, tape.dueUs(row), answers.answeredUs(row)));
+            case BUS -> record.matchingGroups().forEach(group -> forEachResult(group, arrivals));
+            case TRADE -> record.omsGroups().forEach(group -> forEachTrade(group, arrivals));
+        }
+    }
+
+    private void forEachResult(int group, Arrivals arrivals) {
+        for (Table.Cursor cursor = record.results(group).cursor(); cursor.next(); ) {
+            arrivals.accept(group, dueUs(group, cursor.row[ResultRow.ID]), cursor.row[ResultRow.SEEN_US]);
+        }
+    }
+
+    private void forEachTrade(int group, Arrivals arrivals) {
+        for (Table.Cursor cursor = record.trades(group).cursor(); cursor.next(); ) {
+            long dueUs = dueUs((int) cursor.row[TradeRow.GROUP], cursor.row[TradeRow.RESULT_ID]);
+            arrivals.accept(group, dueUs, cursor.row[TradeRow.SEEN_US]);
+        }
+    }
+
+    private long dueUs(int matchingGroup, long resultId) {
+        return tape.dueUs(requireNonNull(causes.get(matchingGroup))[(int) resultId - 1]);
+    }
+}

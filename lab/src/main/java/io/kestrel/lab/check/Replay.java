@@ -1,0 +1,97 @@
+package io.kestrel.lab.check;
+
+import io.kestrel.lab.csv.Table;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.matching.ReferenceMatcher;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.Streams;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that a results stream is what the reference matcher makes of a group's accepted requests. Instruments do not
+ * affect each other, so they are replayed in parallel; {@link #causes} checks how their results are interleaved.
+ */
+final class Replay {
+    private final Tape tape;
+    private final Answers answers;
+    private final String stream;
+    private final int[] input;
+    private final Table results;
+
+    Replay(Tape tape, Answers answers, int group, int[] input, Table results) {
+        this.tape = tape;
+        this.answers = answers;
+        this.stream = Streams.results(group);
+        this.input = input;
+        this.results = results;
+    }
+
+    /** Checks the chain of IDs and the order of sequences, and returns the tape row that caused each result. */
+    int[] causes() {
+        int[] causes = new int[Math.toIntExact(results.rows())];
+        int next = 0;
+        int lastId = 0;
+        long lastSeenUs = 0;
+        for (Table.Cursor cursor = results.cursor(); cursor.next(); lastId++) {
+            long[] result = cursor.row;
+            if (result[ResultRow.ID] != lastId + 1L || result[ResultRow.PREV_ID] != lastId) {
+                throw broken("after ID " + lastId + " comes " + results.line(result));
+            }
+            if (result[ResultRow.SEEN_US] < lastSeenUs) {
+                throw broken("ID " + result[ResultRow.ID] + " was seen before its predecessor");
+            }
+            lastSeenUs = result[ResultRow.SEEN_US];
+            while (next < input.length && answers.sequence(input[next]) < result[ResultRow.SEQUENCE]) {
+                next++;
+            }
+            if (next == input.length || answers.sequence(input[next]) != result[ResultRow.SEQUENCE]) {
+                throw broken(results.line(result) + " is out of order, or no accepted request has its sequence");
+            }
+            causes[lastId] = input[next];
+        }
+        return causes;
+    }
+
+    void compare() {
+        int shards = Math.min(Runtime.getRuntime().availableProcessors(), 16);
+        IntStream.range(0, shards).parallel().forEach(shard -> compare(shard, shards));
+    }
+
+    private void compare(int shard, int shards) {
+        ReferenceMatcher matcher = new ReferenceMatcher();
+        Request request = new Request();
+        Table.Cursor found = results.cursor();
+        long[] expected = new long[ResultRow.COLUMNS.size()];
+        for (int row : input) {
+            if (tape.instrument(row) % shards != shard) {
+                continue;
+            }
+            for (Result result : matcher.apply(answers.sequence(row), tape.get(row, request))) {
+                boolean more = nextOf(found, shard, shards);
+                ResultRow.fill(expected, found.row[ResultRow.PREV_ID], result, found.row[ResultRow.SEEN_US]);
+                if (!more || !Arrays.equals(expected, found.row)) {
+                    throw broken(answers.describe(row) + " should give " + results.line(expected) + ", but there is "
+                            + (more ? results.line(found.row) : "no such result"));
+                }
+            }
+        }
+        if (nextOf(found, shard, shards)) {
+            throw broken("no request gives " + results.line(found.row));
+        }
+    }
+
+    private static boolean nextOf(Table.Cursor cursor, int shard, int shards) {
+        while (cursor.next()) {
+            if (cursor.row[ResultRow.INSTRUMENT] % shards == shard) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private BrokenPromiseException broken(String evidence) {
+        return new BrokenPromiseException(stream + ": " + evidence);
+    }
+}

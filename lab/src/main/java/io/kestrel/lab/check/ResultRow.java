@@ -1,0 +1,56 @@
+package io.kestrel.lab.check;
+
+import io.kestrel.lab.csv.Column;
+import io.kestrel.protocol.Result;
+import java.util.List;
+
+/** The columns of {@code results-N.csv}. */
+public final class ResultRow {
+    public static final List<Column> COLUMNS = List.of(
+            Column.number("id"),
+            Column.number("prev_id"),
+            Column.number("sequence"),
+            Column.word("kind", Result.Kind.values()),
+            Column.small("instrument"),
+            Column.small("account"),
+            Column.number("request"),
+            Column.small("maker_account").orEmpty(),
+            Column.number("maker_request").orEmpty(),
+            Column.number("price").orEmpty(),
+            Column.number("quantity").orEmpty(),
+            Column.number("seen_us"));
+
+    public static final int ID = 0;
+    public static final int PREV_ID = 1;
+    public static final int SEQUENCE = 2;
+    public static final int KIND = 3;
+    public static final int INSTRUMENT = 4;
+    public static final int ACCOUNT = 5;
+    public static final int REQUEST = 6;
+    public static final int MAKER_ACCOUNT = 7;
+    public static final int MAKER_REQUEST = 8;
+    public static final int PRICE = 9;
+    public static final int QUANTITY = 10;
+    public static final int SEEN_US = 11;
+
+    private ResultRow() {}
+
+    public static void fill(long[] row, long previousId, Result result, long seenUs) {
+        row[ID] = previousId + 1;
+        row[PREV_ID] = previousId;
+        row[SEQUENCE] = result.sequence;
+        row[KIND] = Column.code(result.kind);
+        row[INSTRUMENT] = result.instrument;
+        row[ACCOUNT] = result.account;
+        row[REQUEST] = result.request;
+        row[MAKER_ACCOUNT] = result.makerAccount;
+        row[MAKER_REQUEST] = result.makerRequest;
+        row[PRICE] = result.price;
+        row[QUANTITY] = result.quantity;
+        row[SEEN_US] = seenUs;
+    }
+
+    static boolean is(long[] row, Result.Kind kind) {
+        return row[KIND] == Column.code(kind);
+    }
+}

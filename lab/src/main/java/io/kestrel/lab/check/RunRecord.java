@@ -1,0 +1,100 @@
+package io.kestrel.lab.check;
+
+import io.kestrel.lab.csv.Table;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What the clients and the bus's readers received during one run. Times are microseconds on the tape's clock. */
+public final class RunRecord {
+    private static final Pattern FILE = Pattern.compile("(requests|results|trades|balances)(?:-([0-9]{1,6}))?\\.csv");
+
+    private final Table answers = new Table(AnswerRow.COLUMNS);
+    private final Table balances = new Table(BalanceRow.COLUMNS);
+    private final SortedMap<Integer, Table> results = new TreeMap<>();
+    private final SortedMap<Integer, Table> trades = new TreeMap<>();
+
+    /** Reads a record's folder. The answers of a tape that was played in shares are in several files. */
+    public static RunRecord read(Path folder) throws IOException {
+        if (!Files.isRegularFile(folder.resolve("balances.csv"))) {
+            throw new IllegalArgumentException(folder + " is not a whole record: it has no balances.csv");
+        }
+        RunRecord record = new RunRecord();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.sorted().toList()) {
+                Matcher name = FILE.matcher(file.getFileName().toString());
+                if (name.matches()) {
+                    int number = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
+                    record.table(name.group(1), number).read(file);
+                }
+            }
+        }
+        return record;
+    }
+
+    /** Makes a folder for a new record. Files of an older one would be taken for a part of it. */
+    public static void prepare(Path folder) {
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            for (Path file : files.toList()) {
+                if (FILE.matcher(file.getFileName().toString()).matches()) {
+                    throw new IllegalArgumentException(
+                            folder + " already holds a record (" + file.getFileName() + "); choose another folder");
+                }
+            }
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot write a record in " + folder + ": " + e, e);
+        }
+    }
+
+    public Table answers() {
+        return answers;
+    }
+
+    public Table balances() {
+        return balances;
+    }
+
+    public Table results(int matchingGroup) {
+        return results.computeIfAbsent(matchingGroup, group -> new Table(ResultRow.COLUMNS));
+    }
+
+    public Table trades(int omsGroup) {
+        return trades.computeIfAbsent(omsGroup, group -> new Table(TradeRow.COLUMNS));
+    }
+
+    public List<Integer> matchingGroups() {
+        return List.copyOf(results.keySet());
+    }
+
+    public List<Integer> omsGroups() {
+        return List.copyOf(trades.keySet());
+    }
+
+    public void write(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        answers.write(folder.resolve("requests.csv"));
+        for (int group : matchingGroups()) {
+            results(group).write(folder.resolve(Streams.results(group) + ".csv"));
+        }
+        for (int group : omsGroups()) {
+            trades(group).write(folder.resolve(Streams.trades(group) + ".csv"));
+        }
+        balances.write(folder.resolve("balances.csv"));
+    }
+
+    private Table table(String kind, int number) {
+        return switch (kind) {
+            case "results" -> results(number);
+            case "trades" -> trades(number);
+            case "requests" -> answers;
+            default -> balances;
+        };
+    }
+}

@@ -1,0 +1,104 @@
+package io.kestrel.lab.load;
+
+import io.kestrel.client.OmsClient;
+import io.kestrel.lab.check.BalanceRow;
+import io.kestrel.lab.csv.Table;
+import io.kestrel.lab.tape.Funding;
+import io.kestrel.lab.tape.Holdings;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Venue;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.agrona.collections.IntHashSet;
+
+/** What a load asks of order management, apart from trading. */
+final class BackOffice {
+    private final Venue venue;
+    private final List<OmsClient> groups;
+
+    BackOffice(Cluster cluster) {
+        venue = cluster.venue();
+        groups = venue.groups().stream()
+                .map(group -> group.within(Load.PATIENCE))
+                .toList();
+    }
+
+    /** Refuses a tape that names an account or an instrument which the cluster does not have. */
+    void requireKnown(long[] holdings) {
+        List<AccountRange> ranges = groups.stream()
+                .flatMap(group -> group.venue().accounts().stream())
+                .toList();
+        IntHashSet assets = new IntHashSet();
+        assets.add(0);
+        venue.instruments().forEach(listing -> assets.add(listing.instrument().id()));
+        for (long holding : holdings) {
+            if (!contain(ranges, Holdings.account(holding))) {
+                throw new IllegalArgumentException("the tape names account " + Holdings.account(holding)
+                        + ", which the cluster does not have; nothing was sent");
+            }
+            if (!assets.contains(Holdings.asset(holding))) {
+                throw new IllegalArgumentException("the tape names instrument " + Holdings.asset(holding)
+                        + ", which the cluster does not list; nothing was sent");
+            }
+        }
+    }
+
+    /** How many requests the cluster has had. */
+    long requestsSoFar() {
+        long requests = 0;
+        for (OmsClient group : groups) {
+            int lastAccount = 0;
+            for (boolean more = true; more; ) {
+                OmsReply.Accounts page = group.query(new OmsCall.GetAccounts(lastAccount), OmsReply.Accounts.class);
+                for (OmsReply.Account account : page.accounts()) {
+                    lastAccount = account.account();
+                    requests += account.lastRequest();
+                }
+                more = page.more();
+            }
+        }
+        return requests;
+    }
+
+    /**
+     * The keys depend on the amounts and on how much the cluster has traded. So each load that follows trading deposits
+     * again, but one that is repeated because it failed before its first request does not.
+     */
+    void deposit(long[] holdings, Funding funding, long requestsSoFar) {
+        for (OmsClient group : groups) {
+            List<AccountRange> ranges = group.venue().accounts();
+            List<OmsChange.Movement> movements = LongStream.of(holdings)
+                    .mapToObj(holding -> new OmsChange.Movement(
+                            Holdings.account(holding), Holdings.asset(holding), funding.of(Holdings.asset(holding))))
+                    .filter(movement -> movement.amount() > 0 && contain(ranges, movement.account()))
+                    .toList();
+            for (int from = 0; from < movements.size(); from += OmsChange.MAX_ITEMS) {
+                List<OmsChange.Movement> batch =
+                        movements.subList(from, Math.min(movements.size(), from + OmsChange.MAX_ITEMS));
+                UUID content = UUID.nameUUIDFromBytes(batch.toString().getBytes(StandardCharsets.UTF_8));
+                group.change(new OmsChange.Transfer("load-" + requestsSoFar + "-" + content, batch));
+            }
+        }
+    }
+
+    void readBalances(long[] holdings, Table balances) {
+        for (OmsClient group : groups) {
+            group.balances(OmsCall.GetBalances.all(), balance -> {
+                if (Arrays.binarySearch(holdings, Holdings.of(balance.account(), balance.asset())) >= 0) {
+                    balances.add(BalanceRow.of(balance));
+                }
+            });
+        }
+    }
+
+    private static boolean contain(List<AccountRange> ranges, int account) {
+        return ranges.stream().anyMatch(range -> range.contains(account));
+    }
+}

@@ -1,0 +1,216 @@
+package io.kestrel.lab.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderLoop;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.client.TraderSession;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.lab.check.AnswerRow;
+import io.kestrel.lab.check.Waits;
+import io.kestrel.lab.csv.Table;
+import io.kestrel.lab.load.Scoreboard.Counter;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.TapeIndex;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.DutyCycle;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TraderMessage;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Plays some accounts' requests on one loop, over a connection for each. A request is sent when it is due, whatever is
+ * unanswered. In order, a row's time is instead its turn, which comes when the turn before has been answered.
+ */
+final class Lane implements DutyCycle {
+    /** Logons that may be under way at once, so that thousands of accounts do not overrun a listen queue. */
+    private static final int CONNECTING = 256;
+
+    /** A lane that has fallen behind still reads its answers, or their times would be late too. */
+    private static final int SENDS_PER_CYCLE = 2_048;
+
+    /** Waking for every request would cost more than sending it. This much may be added to a measured wait. */
+    private static final long LEAST_SLEEP_NS = 50_000;
+
+    private static final TraderOptions OPTIONS = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24);
+    private static final long NS_PER_US = 1_000;
+
+    private final int index;
+    private final Tape tape;
+    private final boolean inOrder;
+    private final Scoreboard scoreboard;
+    private final EventLoop loop;
+    private final TraderLoop traders;
+    private final List<Address> gateways;
+    private final List<Key> keys;
+    private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
+    private final Request request = new Request();
+    private final Table answers = new Table(AnswerRow.COLUMNS);
+    private final long[] answer = new long[AnswerRow.COLUMNS.size()];
+    private final Histogram lagUs = Waits.histogram();
+    private int connected;
+    private int nextRow;
+    private long wakeNs;
+    private boolean holdsTurn;
+    private String lastFailure = "";
+
+    Lane(int index, Tape tape, boolean inOrder, Scoreboard scoreboard, EventLoop loop, Cluster cluster) {
+        this.index = index;
+        this.tape = tape;
+        this.inOrder = inOrder;
+        this.scoreboard = scoreboard;
+        this.loop = loop;
+        traders = new TraderLoop(loop);
+        gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
+                .map(Member::address)
+                .toList();
+        keys = IntStream.of(new TapeIndex(tape).accounts())
+                .mapToObj(cluster::tradeKey)
+                .toList();
+        wakeNs = loop.nanoTime();
+    }
+
+    Table answers() {
+        return answers;
+    }
+
+    /** How late each request was handed to its connection. */
+    Histogram lagUs() {
+        return lagUs;
+    }
+
+    @Override
+    public boolean run(long nowNs) {
+        while (accounts.size() < keys.size() && accounts.size() - connected < CONNECTING) {
+            Account account = new Account(keys.get(accounts.size()));
+            accounts.put(account.session.account(), account);
+        }
+        boolean more = scoreboard.isStarted() && (inOrder ? takeTurn() : sendWhatIsDue(nowNs));
+        return traders.poll(nowNs) || more;
+    }
+
+    private boolean sendWhatIsDue(long nowNs) {
+        long startNs = scoreboard.startNs();
+        long nowUs = Math.floorDiv(nowNs - startNs, NS_PER_US);
+        for (int sent = 0; nextRow < tape.rows(); sent++) {
+            long dueUs = tape.dueUs(nextRow);
+            if (dueUs > nowUs) {
+                wakeAt(startNs + dueUs * NS_PER_US, nowNs);
+                return false;
+            }
+            if (sent == SENDS_PER_CYCLE) {
+                return true;
+            }
+            if (!sendNext()) {
+                return false;
+            }
+            lagUs.recordValue(nowUs - dueUs);
+        }
+        return false;
+    }
+
+    private void wakeAt(long dueNs, long nowNs) {
+        if (wakeNs - nowNs <= 0 && dueNs - nowNs < 2 * TICK_NS) {
+            wakeNs = nowNs + Math.max(dueNs - nowNs, LEAST_SLEEP_NS);
+            var unused = loop.netty().schedule(() -> {}, wakeNs - loop.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Returns true to keep watching while another lane has the turn, since nothing else would wake this one. */
+    private boolean takeTurn() {
+        if (holdsTurn && answers.rows() == nextRow && !isNextInTurn()) {
+            holdsTurn = false;
+            scoreboard.passTurn();
+        }
+        while (isNextInTurn() && sendNext()) {
+            holdsTurn = true;
+        }
+        return !holdsTurn && nextRow < tape.rows();
+    }
+
+    private boolean isNextInTurn() {
+        return nextRow < tape.rows() && tape.dueUs(nextRow) == scoreboard.turn();
+    }
+
+    private boolean sendNext() {
+        Account account = requireNonNull(accounts.get(tape.get(nextRow, request).account));
+        if (request.hasTarget()) {
+            request.target += Math.min(account.shift, Long.MAX_VALUE - request.target);
+        }
+        if (account.session.send(request) == TraderSession.NOT_SENT) {
+            return false;
+        }
+        nextRow++;
+        scoreboard.count(index, Counter.SENT);
+        return true;
+    }
+
+    private final class Account implements TraderListener {
+        private static final long NOT_LOGGED_ON = -1;
+
+        final TraderSession session;
+
+        /** How many requests the account had made before this tape. */
+        long shift = NOT_LOGGED_ON;
+
+        Account(Key key) {
+            session = traders.open(gateways, key, OPTIONS, this);
+        }
+
+        @Override
+        public void onLoggedOn(TraderMessage.LoggedOn loggedOn) {
+            if (shift == NOT_LOGGED_ON) {
+                shift = session.nextRequest() - 1;
+                connected++;
+                scoreboard.count(index, Counter.CONNECTED);
+            }
+        }
+
+        @Override
+        public void onAnswer(Report report) {
+            boolean accepted = report.outcome == Outcome.ACCEPTED;
+            long nowUs = (loop.nanoTime() - scoreboard.startNs()) / NS_PER_US;
+            AnswerRow.fill(
+                    answer,
+                    report.account,
+                    report.request,
+                    report.outcome,
+                    accepted ? report.group : 0,
+                    accepted ? report.sequence : 0,
+                    nowUs);
+            answers.add(answer);
+            if (!accepted) {
+                scoreboard.count(index, Counter.REFUSED);
+            }
+            scoreboard.count(index, Counter.ANSWERED);
+        }
+
+        @Override
+        public void onDisconnected(String cause) {
+            scoreboard.count(index, Counter.DISCONNECTS);
+            if (lastFailure.isEmpty()) {
+                lastFailure = cause;
+                System.err.println("the first connection of lane " + index + " to fail: " + cause);
+            }
+        }
+
+        @Override
+        public void onEnded(CloseCause cause, String detail) {
+            throw new KestrelException(
+                    "the session of account " + session.account() + " has ended: " + cause.label() + ": " + detail);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.lab.load;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.real.EventLoop;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A child process of a load, which holds some of its lanes. It reads their tapes from its input and plays them until
+ * the input says to stop or ends, so it never outlives its parent.
+ */
+public final class Player {
+    static final int FINISH = 1;
+
+    private Player() {}
+
+    /** See {@link PlayerProcess} for the other end. */
+    public static void play(Cluster cluster, DataInputStream parent) throws IOException {
+        Path scoreboardFile = Path.of(parent.readUTF());
+        Path answersFile = Path.of(parent.readUTF());
+        Scoreboard scoreboard = new Scoreboard(scoreboardFile, parent.readInt());
+        boolean inOrder = parent.readBoolean();
+        List<EventLoop> loops = new ArrayList<>();
+        List<Lane> lanes = new ArrayList<>();
+        for (int left = parent.readInt(); left > 0; left--) {
+            int index = parent.readInt();
+            EventLoop loop = EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Player::fail);
+            Lane lane = new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster);
+            loop.execute(() -> loop.add(lane));
+            loops.add(loop);
+            lanes.add(lane);
+        }
+        if (parent.read() != FINISH) {
+            return;
+        }
+        loops.parallelStream().forEach(EventLoop::close);
+        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(answersFile)))) {
+            for (Lane lane : lanes) {
+                lane.answers().send(out);
+                send(lane.lagUs(), out);
+            }
+        }
+    }
+
+    private static void send(Histogram histogram, DataOutputStream out) throws IOException {
+        byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
+        int length = histogram.encodeIntoByteBuffer(ByteBuffer.wrap(bytes));
+        out.writeInt(length);
+        out.write(bytes, 0, length);
+    }
+
+    private static void fail(Throwable failure) {
+        if (failure instanceof KestrelException) {
+            System.err.println(failure.getMessage());
+        } else {
+            failure.printStackTrace();
+        }
+        Runtime.getRuntime().halt(1);
+    }
+}

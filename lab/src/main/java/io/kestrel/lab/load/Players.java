@@ -1,0 +1,145 @@
+package io.kestrel.lab.load;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.kestrel.lab.check.Waits;
+import io.kestrel.lab.csv.Table;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.TapeIndex;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Host;
+import io.kestrel.protocol.Request;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.agrona.collections.Int2IntHashMap;
+
+/** Spreads a tape's accounts over enough processes for their sockets, and enough lanes for their rate. */
+final class Players implements AutoCloseable {
+    /** One lane sends far more than this, but then requests begin to queue behind each other's system calls. */
+    private static final int REQUESTS_PER_LANE_SECOND = 40_000;
+
+    private static final int MAX_ACCOUNTS_PER_PROCESS = 50_000;
+    private static final int CORES_PER_LANE = 4;
+    private static final long US_PER_SECOND = 1_000_000;
+
+    private final List<PlayerProcess> processes = new ArrayList<>();
+    private final Path scoreboardFile = Files.createTempFile(Path.of("/dev/shm"), "kestrel-load-", "");
+    private final Scoreboard scoreboard;
+    private final int processCount;
+    private final int laneCount;
+    private final Tape tape;
+    private final TapeIndex index;
+    private final int[] accounts;
+    private final boolean inOrder;
+
+    /** Plans for the requests of {@code accounts} only. */
+    Players(Tape tape, TapeIndex index, int[] accounts, Load.Options options) throws IOException {
+        this.tape = tape;
+        this.index = index;
+        this.accounts = accounts;
+        inOrder = options.inOrder();
+        processCount = (accounts.length - 1) / socketsPerProcess() + 1;
+        long rate = requests() * US_PER_SECOND / Math.max(US_PER_SECOND, tape.lengthUs());
+        long wanted = options.threads() > 0
+                ? options.threads()
+                : Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, Host.local().cores() / CORES_PER_LANE);
+        int lanes = inOrder ? 1 : (int) Math.max(1, Math.min(wanted, accounts.length));
+        laneCount = Math.max(1, Math.round((float) lanes / processCount)) * processCount;
+        scoreboardFile.toFile().deleteOnExit();
+        scoreboard = new Scoreboard(scoreboardFile, laneCount);
+    }
+
+    /** Starts the processes, which then connect. */
+    void start(Cluster cluster) throws IOException {
+        List<Tape> lanes = split();
+        for (int process = 0; process < processCount; process++) {
+            Map<Integer, Tape> own = new TreeMap<>();
+            for (int lane = process; lane < laneCount; lane += processCount) {
+                own.put(lane, lanes.get(lane));
+            }
+            processes.add(new PlayerProcess(cluster, own));
+        }
+        processes.parallelStream().forEach(process -> process.sendTapes(scoreboardFile, laneCount, inOrder));
+    }
+
+    Scoreboard scoreboard() {
+        return scoreboard;
+    }
+
+    long requests() {
+        return IntStream.of(accounts).mapToLong(index::requests).sum();
+    }
+
+    List<ProcessHandle> handles() {
+        return processes.stream().map(PlayerProcess::handle).toList();
+    }
+
+    void requireAlive() {
+        processes.forEach(PlayerProcess::requireAlive);
+    }
+
+    /** The first thing that a player complained of, if any did. */
+    String complaint() {
+        return processes.stream()
+                .flatMap(process -> process.said().lines())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Disconnects, adds every answer to the table, and returns how late the requests were sent. */
+    Waits finish(Table answers) throws IOException {
+        processes.forEach(PlayerProcess::finish);
+        Histogram lagUs = Waits.histogram();
+        for (PlayerProcess process : processes) {
+            process.collect(answers, lagUs);
+        }
+        return Waits.of(lagUs, lagUs.getMaxValue());
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (PlayerProcess process : processes) {
+            process.close();
+        }
+        Files.deleteIfExists(scoreboardFile);
+    }
+
+    /** Deals accounts back and forth, busiest first, so that lanes get equal numbers of them and similar rates. */
+    private List<Tape> split() {
+        Int2IntHashMap laneOf = new Int2IntHashMap(-1);
+        IntStream.of(accounts)
+                .boxed()
+                .sorted(Comparator.comparingInt(account -> -index.requests(account)))
+                .forEach(account -> {
+                    int place = laneOf.size() % (2 * laneCount);
+                    laneOf.put(account.intValue(), Math.min(place, 2 * laneCount - 1 - place));
+                });
+        List<Tape> lanes = Stream.generate(Tape::new).limit(laneCount).toList();
+        Request request = new Request();
+        long turn = 0;
+        for (int row = 0; row < tape.rows(); row++) {
+            turn += row > 0 && tape.account(row) != tape.account(row - 1) ? 1 : 0;
+            int lane = laneOf.get(tape.account(row));
+            if (lane >= 0) {
+                lanes.get(lane).add(inOrder ? turn : tape.dueUs(row), tape.get(row, request));
+            }
+        }
+        return lanes;
+    }
+
+    /** Leaves room for the process's own files, and for connections that are closing while their successors open. */
+    private static int socketsPerProcess() {
+        long limit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        return (int) Math.max(1, Math.min(MAX_ACCOUNTS_PER_PROCESS, limit * 3 / 4 - 100));
+    }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.lab.load;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Counters in shared memory, through which a load starts its lanes and watches them, whatever process they are in. */
+final class Scoreboard {
+    /** What each lane counts. */
+    enum Counter {
+        CONNECTED,
+        SENT,
+        ANSWERED,
+        REFUSED,
+        DISCONNECTS
+    }
+
+    /** Each writer has cache lines of its own. */
+    private static final int SLOT_BYTES = 128;
+
+    private static final int STARTED = 0;
+    private static final int START_NS = 8;
+    private static final int TURN = 16;
+
+    private final UnsafeBuffer memory;
+    private final int lanes;
+
+    Scoreboard(Path file, int lanes) throws IOException {
+        this.lanes = lanes;
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            memory = new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, (lanes + 1L) * SLOT_BYTES));
+        }
+    }
+
+    /** On Linux, {@link System#nanoTime} is one clock for all processes. */
+    void start(long startNs) {
+        memory.putLong(START_NS, startNs);
+        memory.putLongVolatile(STARTED, 1);
+    }
+
+    boolean isStarted() {
+        return memory.getLongVolatile(STARTED) != 0;
+    }
+
+    long startNs() {
+        return memory.getLong(START_NS);
+    }
+
+    /** When playing in order: how many runs of one account's requests have been wholly answered. */
+    long turn() {
+        return memory.getLongVolatile(TURN);
+    }
+
+    void passTurn() {
+        memory.getAndAddLong(TURN, 1);
+    }
+
+    /** Only the lane itself may call this. */
+    void count(int lane, Counter counter) {
+        memory.addLongRelease(offset(lane, counter), 1);
+    }
+
+    long total(Counter counter) {
+        return IntStream.range(0, lanes)
+                .mapToLong(lane -> memory.getLongVolatile(offset(lane, counter)))
+                .sum();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Every process of a load runs the same jar.
+    private static int offset(int lane, Counter counter) {
+        return (lane + 1) * SLOT_BYTES + counter.ordinal() * Long.BYTES;
+    }
+}

@@ -1,0 +1,185 @@
+package io.kestrel.lab.tape;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Makes a tape from a workload. It runs no matcher: like a real trader, it remembers the orders it placed and sometimes
+ * cancels one that has already been filled.
+ */
+public final class Generator {
+    private static final int SLOTS_PER_SECOND = 100;
+    private static final int SLOT_US = 1_000_000 / SLOTS_PER_SECOND;
+    private static final int PER_MILLE = 1_000;
+
+    /** Passive orders lie up to this many ticks from the middle, most of them near it. */
+    private static final int DEPTH_TICKS = 200;
+
+    /** Aggressive orders reach up to this many ticks across the middle. */
+    private static final int REACH_TICKS = 40;
+
+    private static final int DRIFT_TICKS = 20;
+    private static final int MAX_LOTS = 100;
+    private static final int RECENT_ORDERS = 1_000;
+
+    /** Cancels outnumber orders in steady trading, so they are held back until the book has this many. */
+    private static final int STEADY_BOOK = 100_000;
+
+    /** A mass cancel is drawn only for a trader with this many orders or fewer, or it would undo the book's growth. */
+    private static final int MASS_CANCEL_ORDERS = 20;
+
+    private final Workload workload;
+    private final RandomGenerator random;
+    private final Pairs pairs;
+    private final Tape tape = new Tape();
+    private final Request request = new Request();
+    private final int[] lastNumbers;
+    private final int[] drifts;
+    private final int[] placedByPair;
+    private final int[] massCancelByPair;
+
+    /** Orders believed open: the pair in the high half, the request number in the low. */
+    private final LongArrayList placed = new LongArrayList();
+
+    private final long introductionGap;
+    private final long leastPlaced;
+    private int introduced;
+
+    private Generator(Workload workload) {
+        this.workload = workload;
+        random = new SplittableRandom(workload.seed());
+        pairs = new Pairs(workload, random);
+        lastNumbers = new int[workload.accounts() + 1];
+        drifts = new int[workload.instruments() + 1];
+        placedByPair = new int[pairs.count()];
+        massCancelByPair = new int[pairs.count()];
+        introductionGap = Math.max(1, workload.requests() / workload.accounts());
+        leastPlaced = workload.mix() == Workload.Mix.STEADY ? Math.min(STEADY_BOOK, workload.rate() / 3) : 0;
+    }
+
+    /** Every account appears, unless there are fewer requests than accounts. */
+    public static Tape generate(Workload workload) {
+        Generator generator = new Generator(workload);
+        for (int second = 0; second < workload.seconds(); second++) {
+            generator.addSecond(second);
+        }
+        return generator.tape;
+    }
+
+    /** The rate of each 10 ms is from half to one and a half times the mean; each second has its exact count. */
+    private void addSecond(int second) {
+        double[] ends = new double[SLOTS_PER_SECOND];
+        double total = 0;
+        for (int slot = 0; slot < ends.length; slot++) {
+            total += 0.5 + random.nextDouble();
+            ends[slot] = total;
+        }
+        int requests = workload.requestsIn(second);
+        long added = 0;
+        for (int slot = 0; slot < ends.length; slot++) {
+            long count = Math.round(requests * (ends[slot] / total)) - added;
+            long startUs = ((long) second * SLOTS_PER_SECOND + slot) * SLOT_US;
+            for (long i = 0; i < count; i++) {
+                draw();
+                tape.add(startUs + (i * SLOT_US + random.nextInt(SLOT_US)) / count, request);
+            }
+            added += count;
+        }
+    }
+
+    private void draw() {
+        if (introduced < workload.accounts() && tape.rows() % introductionGap == 0) {
+            rest(Action.NEW, introduced++, 0);
+            return;
+        }
+        Workload.Mix mix = workload.mix();
+        int roll = random.nextInt(PER_MILLE);
+        if (roll < mix.aggressive) {
+            take(pairs.next(random));
+            return;
+        }
+        roll -= mix.aggressive;
+        if (roll < mix.cancels + mix.reduces + mix.replaces && amend(roll)) {
+            return;
+        }
+        int pair = pairs.next(random);
+        if (random.nextInt(PER_MILLE) < 2 && placedByPair[pair] <= MASS_CANCEL_ORDERS) {
+            begin(Action.CANCEL_ALL, pair, 0);
+            massCancelByPair[pair] = (int) request.number;
+            placedByPair[pair] = 0;
+        } else {
+            rest(Action.NEW, pair, 0);
+        }
+    }
+
+    /** Cancels, reduces or replaces an order, as often a recent one as any. Returns false if there is none to spare. */
+    private boolean amend(int roll) {
+        Workload.Mix mix = workload.mix();
+        while (placed.size() > leastPlaced) {
+            int among = random.nextBoolean() ? Math.min(RECENT_ORDERS, placed.size()) : placed.size();
+            int index = placed.size() - 1 - random.nextInt(among);
+            long order = placed.getLong(index);
+            int pair = (int) (order >>> Integer.SIZE);
+            int target = (int) order;
+            if (target < massCancelByPair[pair]) {
+                placed.fastUnorderedRemove(index);
+                continue;
+            }
+            if (roll < mix.reduces) {
+                begin(Action.REDUCE, pair, target);
+                request.quantity = 1L + random.nextInt(MAX_LOTS / 10);
+                return true;
+            }
+            placed.fastUnorderedRemove(index);
+            placedByPair[pair]--;
+            if (roll < mix.reduces + mix.replaces) {
+                rest(Action.REPLACE, pair, target);
+            } else {
+                begin(Action.CANCEL, pair, target);
+            }
+            return true;
+        }
+        return false;
+    }
+
+    private void rest(Action action, int pair, int target) {
+        begin(action, pair, target);
+        TimeInForce tif = random.nextInt(10) == 0 ? TimeInForce.POST : TimeInForce.GTC;
+        price(tif, 1 + Math.min(random.nextInt(DEPTH_TICKS), random.nextInt(DEPTH_TICKS)));
+        placed.addLong((long) pair << Integer.SIZE | request.number);
+        placedByPair[pair]++;
+    }
+
+    private void take(int pair) {
+        begin(Action.NEW, pair, 0);
+        int roll = random.nextInt(10);
+        TimeInForce tif = roll < 7 ? TimeInForce.IOC : roll < 8 ? TimeInForce.FOK : TimeInForce.GTC;
+        price(tif, -1 - random.nextInt(REACH_TICKS));
+        int drift = drifts[request.instrument] + (random.nextInt(20) > 0 ? 0 : request.buy ? 1 : -1);
+        drifts[request.instrument] = Math.max(-DRIFT_TICKS, Math.min(DRIFT_TICKS, drift));
+    }
+
+    private void price(TimeInForce tif, int ticksBehindMiddle) {
+        int middle = 1_000 + request.instrument * 37 % 4_000 + drifts[request.instrument];
+        request.tif = tif;
+        request.buy = random.nextBoolean();
+        request.price = request.buy ? middle - ticksBehindMiddle : middle + ticksBehindMiddle;
+        request.quantity = 1L + random.nextInt(MAX_LOTS);
+    }
+
+    private void begin(Action action, int pair, int target) {
+        request.action = action;
+        request.account = pairs.account(pair);
+        request.number = ++lastNumbers[request.account];
+        request.instrument = pairs.instrument(pair);
+        request.target = target;
+        request.tif = TimeInForce.GTC;
+        request.buy = false;
+        request.price = 0;
+        request.quantity = 0;
+    }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.lab.tape;
+
+import java.util.stream.IntStream;
+
+/**
+ * What a generated tape is made from. The same workload always gives the same tape.
+ *
+ * @param rate requests in each second after the ramp
+ * @param rampSeconds how many of the first {@code seconds} climb evenly from nothing to the rate
+ * @param hot whether instrument 1 gets 90% of the new orders
+ */
+public record Workload(
+        Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed) {
+    public static final int MAX_INSTRUMENTS = 100_000;
+    public static final int MAX_ACCOUNTS = 4_000_000;
+
+    /** What traders do. Each number is a share of the requests, in thousandths; passive orders make up the rest. */
+    public enum Mix {
+        /** The book grows, and there are about 0.3 results for each request. */
+        BURST(85, 110, 15, 15),
+        /** Nearly every order is cancelled, and the book stops growing. */
+        STEADY(30, 470, 25, 60);
+
+        final int aggressive;
+        final int cancels;
+        final int reduces;
+        final int replaces;
+
+        Mix(int aggressive, int cancels, int reduces, int replaces) {
+            this.aggressive = aggressive;
+            this.cancels = cancels;
+            this.reduces = reduces;
+            this.replaces = replaces;
+        }
+    }
+
+    public Workload {
+        require("the rate", rate, 1, Tape.MAX_ROWS);
+        require("the number of seconds", seconds, 1, Tape.MAX_ROWS / rate);
+        require("the ramp", rampSeconds, 0, seconds);
+        require("the number of instruments", instruments, 1, MAX_INSTRUMENTS);
+        require("the number of accounts", accounts, 2, MAX_ACCOUNTS);
+    }
+
+    /** Requests that are due in a second, counted from 0. */
+    int requestsIn(int second) {
+        return second < rampSeconds ? (int) ((second + 1L) * rate / (rampSeconds + 1)) : rate;
+    }
+
+    public long requests() {
+        return IntStream.range(0, seconds).mapToLong(this::requestsIn).sum();
+    }
+
+    private static void require(String what, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw new IllegalArgumentException(what + " must be from " + least + " to " + most + ", not " + value);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.lab.tape;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.matching.ReferenceMatcher;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GeneratorTest {
+    private static final int ROWS = 200_000;
+
+    @Test
+    void aSeedGivesOneTape() throws IOException {
+        assertThat(TapeFileTest.csv(generate(Workload.Mix.BURST, false, 1)))
+                .isEqualTo(TapeFileTest.csv(generate(Workload.Mix.BURST, false, 1)))
+                .isNotEqualTo(TapeFileTest.csv(generate(Workload.Mix.BURST, false, 2)));
+    }
+
+    @Test
+    void aBurstGrowsTheBookAndGivesFewResults() {
+        ReferenceMatcher books = new ReferenceMatcher();
+
+        assertThat(resultsPerRequest(generate(Workload.Mix.BURST, false, 1), books))
+                .isBetween(0.25, 0.35);
+        assertThat(books.restingOrders()).isGreaterThan(ROWS / 2);
+    }
+
+    @Test
+    void steadyTradingCancelsWhatItPlaces() {
+        ReferenceMatcher books = new ReferenceMatcher();
+
+        assertThat(resultsPerRequest(generate(Workload.Mix.STEADY, false, 1), books))
+                .isBetween(0.5, 1.0);
+        assertThat(books.restingOrders()).isLessThan(ROWS / 10);
+    }
+
+    @Test
+    void usesEveryAccountActionAndTimeInForceWithFewDeposits() {
+        Tape tape = generate(Workload.Mix.BURST, false, 1);
+        List<Request> requests = IntStream.range(0, ROWS)
+                .mapToObj(row -> tape.get(row, new Request()))
+                .toList();
+
+        assertThat(tape.rows()).isEqualTo(ROWS);
+        assertThat(new TapeIndex(tape).accounts()).hasSize(5_000);
+        assertThat(requests.stream().map(request -> request.action).distinct()).containsOnly(Action.values());
+        assertThat(requests.stream().map(request -> request.tif).distinct()).containsOnly(TimeInForce.values());
+        assertThat(Holdings.on(tape)).hasSizeLessThan(5 * 5_000);
+    }
+
+    @Test
+    void aHotInstrumentTakesNineTenths() {
+        Tape tape = generate(Workload.Mix.STEADY, true, 1);
+
+        assertThat(IntStream.range(0, ROWS)
+                                .filter(row -> tape.instrument(row) == 1)
+                                .count()
+                        / (double) ROWS)
+                .isBetween(0.88, 0.92);
+    }
+
+    private static Tape generate(Workload.Mix mix, boolean hot, long seed) {
+        return Generator.generate(new Workload(mix, ROWS / 20, 20, 0, 60, 5_000, hot, seed));
+    }
+
+    private static double resultsPerRequest(Tape tape, ReferenceMatcher books) {
+        return IntStream.range(0, ROWS)
+                .mapToDouble(row ->
+                        books.apply(row + 1L, tape.get(row, new Request())).size())
+                .average()
+                .orElseThrow();
+    }
+}
