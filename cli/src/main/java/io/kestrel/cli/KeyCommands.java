@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Maintenance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
@@ -57,11 +58,15 @@ final class KeyCommands {
             description = "Revoke a key for good, and end its sessions. Issue the next with a higher --serial.")
     static final class Revoke extends KeyCommand {
         @Override
-        void run(Cluster cluster) {
+        void run(Cluster cluster) throws IOException {
             if (identity().equals(cluster.adminKey().identity())) {
                 throw new IllegalArgumentException("this command is using that key; give it another with --key-file");
             }
-            cluster.venue().changeEverywhere(new OmsChange.Revoke(identity()));
+            Identity key = identity();
+            cluster.venue().changeEverywhere(new OmsChange.Revoke(key));
+            if (key.scope() != Scope.TRADE) {
+                new Maintenance(cluster, System.out::println).revokeOnReplicas(key);
+            }
             System.out.println("the key is revoked");
         }
     }

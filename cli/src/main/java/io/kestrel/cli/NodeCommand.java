@@ -6,6 +6,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Host;
 import io.kestrel.operations.Jvm;
@@ -13,6 +14,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.FileDisk;
+import io.kestrel.platform.real.SharedScratchpad;
 import java.io.Closeable;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -57,7 +60,11 @@ final class NodeCommand extends ClusterCommand {
     }
 
     private void runReplica(ClusterConfig config, EventLoop loop, Key key) throws IOException {
-        throw new UnsupportedOperationException("replicas are not written yet: " + config.id() + loop.nanoTime() + key);
+        try (FileDisk disk = FileDisk.lock(config.node(name).dataDir())) {
+            SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
+            loop.call(() -> new Node(loop, config, name, key, disk, witness));
+            loop.awaitEnd();
+        }
     }
 
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */

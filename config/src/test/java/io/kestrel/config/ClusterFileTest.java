@@ -54,6 +54,18 @@ class ClusterFileTest {
     }
 
     @Test
+    void addingAndRemovingANodeKeepsTheRestOfTheText() {
+        String text = "# Ask Alice first.\n" + TEXT;
+        var node = new NodeConfig("gateway-1", "gateway", new Address("127.0.0.1", 7003), Path.of("/srv/gateway"))
+                .withPorts(new NodeConfig.Ports(7004, 7005));
+
+        String grown = ClusterFile.withNode(text, node, Path.of("/etc/kestrel"));
+
+        assertThat(ClusterFile.parse(grown, FILE).node("gateway-1")).isEqualTo(node);
+        assertThat(ClusterFile.withoutNode(grown, "gateway-1").strip()).isEqualTo(text.strip());
+    }
+
+    @Test
     void readsAWindowsFileTheSame() {
         assertThat(ClusterFile.parse("\uFEFF" + TEXT.replace("\n", "\r\n"), FILE))
                 .isEqualTo(ClusterFile.parse(TEXT, FILE));

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.node.Node;
 import io.kestrel.platform.real.FileDisk;
+import io.kestrel.platform.real.SharedScratchpad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +70,9 @@ public final class Creation {
     }
 
     private static void format(ClusterConfig config, NodeConfig node) throws IOException {
-        throw new UnsupportedOperationException("replicas are not written yet: " + config.id() + node);
+        try (FileDisk disk = FileDisk.lock(node.dataDir())) {
+            Node.format(config, node.name(), disk, SharedScratchpad.open(config.id(), node.name()));
+        }
     }
 
     /** What is in a node's data folder, apart from its lock and what a new file system starts with. */

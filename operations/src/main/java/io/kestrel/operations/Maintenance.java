@@ -6,6 +6,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -86,6 +87,13 @@ public final class Maintenance {
                     name + " has not finished its snapshot after " + CATCH_UP.toMinutes() + " minutes");
         }
         progress.accept(name + " has a snapshot at index " + node.status(CALL).snapshotIndex());
+    }
+
+    /** Shuts a key out of every group's replicas. Traders' keys never reach them. */
+    public void revokeOnReplicas(Identity key) throws IOException {
+        for (String group : cluster.config().replicatedGroups()) {
+            cluster.node(leaderOf(group).name()).control(call -> new NodeMessage.Revoke(call, key), CALL);
+        }
     }
 
     /** Rebuilds a replica from its peers, on an empty data folder. */
