@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
@@ -48,21 +49,32 @@ final class Settlement {
         long resultId = block.after().id();
         messages.wrap(block.messages());
         while (messages.nextMessage(message)) {
-            apply(group, ++resultId, next.read(message));
+            resultId++;
+            if (decode(next)) {
+                apply(group, resultId, next);
+            } else {
+                venue.count(Venue.STRAY_RESULTS);
+            }
         }
         sent.advanceTo(group, lastSequence);
         return true;
     }
 
     private long lastSequence(Block block) {
-        if (block.count() == 0) {
-            return 0;
+        boolean any = false;
+        for (messages.wrap(block.messages()); messages.remaining() > 0; ) {
+            any = messages.nextMessage(message);
         }
-        messages.wrap(block.messages());
-        while (messages.remaining() > 0) {
-            messages.nextMessage(message);
+        return any && decode(next) ? next.sequence : 0;
+    }
+
+    private boolean decode(Result into) {
+        try {
+            into.read(message);
+            return true;
+        } catch (MalformedException e) {
+            return false;
         }
-        return next.read(message).sequence;
     }
 
     private void apply(int group, long resultId, Result result) {

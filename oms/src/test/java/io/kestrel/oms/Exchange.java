@@ -1,0 +1,93 @@
+package io.kestrel.oms;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.matching.MatchingMachine;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Streams;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Order-management groups wired to real matching groups. Nothing moves between them until a test moves it. */
+final class Exchange {
+    static final int INSTRUMENTS = 4;
+
+    final List<TestOms> groups = new ArrayList<>();
+    private final List<MatchingMachine> matchers = new ArrayList<>();
+    private final Map<String, TestStream> matchingStreams = new TreeMap<>();
+    private final Map<String, Long> delivered = new HashMap<>();
+
+    Exchange(int omsGroups, int matchingGroups, int accounts) {
+        for (int group = 1; group <= matchingGroups; group++) {
+            matchers.add(new MatchingMachine(group, TestOms.outboxes(matchingStreams)));
+        }
+        for (int group = 1; group <= omsGroups; group++) {
+            TestOms replica = new TestOms(group);
+            replica.apply(new OmsChange.SetSupplyCap(Long.MAX_VALUE / omsGroups));
+            replica.apply(new OmsChange.ListInstruments(IntStream.rangeClosed(1, INSTRUMENTS)
+                    .mapToObj(id -> new Instrument(id, "I" + id, "0.01", "1", matchingGroupOf(id)))
+                    .toList()));
+            replica.apply(new OmsChange.AddAccounts(new AccountRange(group, accounts, omsGroups)));
+            groups.add(replica);
+        }
+    }
+
+    int matchingGroupOf(int instrument) {
+        return (instrument - 1) % matchers.size() + 1;
+    }
+
+    TestOms groupOf(int account) {
+        return groups.get((account - 1) % groups.size());
+    }
+
+    /** Matches up to {@code limit} more of a group's orders, and returns how many. */
+    long match(TestOms oms, int matchingGroup, int limit) {
+        String name = Streams.orders(oms.group, matchingGroup);
+        Block block = next(name, oms.stream(name), limit);
+        matchers.get(matchingGroup - 1).onBlock(name, block, 0);
+        delivered.put(name, block.last().id());
+        return block.count();
+    }
+
+    /** Offers up to {@code limit} more receipts or results. Returns them, or nothing if they must wait. */
+    Optional<Block> deliver(String stream, TestOms oms, int limit) {
+        String link = stream + " to " + oms.group;
+        Block block = next(link, output(stream), limit);
+        if (!oms.offer(stream, block)) {
+            return Optional.empty();
+        }
+        delivered.put(link, block.last().id());
+        return Optional.of(block);
+    }
+
+    TestStream output(String stream) {
+        return requireNonNull(matchingStreams.get(stream));
+    }
+
+    void drain() {
+        for (int group = 1; group <= matchers.size(); group++) {
+            for (TestOms oms : groups) {
+                match(oms, group, Integer.MAX_VALUE);
+            }
+            for (TestOms oms : groups) {
+                deliver(Streams.receipts(group), oms, Integer.MAX_VALUE);
+                assertThat(deliver(Streams.results(group), oms, Integer.MAX_VALUE))
+                        .isPresent();
+            }
+        }
+    }
+
+    private Block next(String link, TestStream stream, int limit) {
+        long afterId = delivered.getOrDefault(link, 0L);
+        return stream.block(afterId, Math.min(stream.lastId(), afterId + limit));
+    }
+}

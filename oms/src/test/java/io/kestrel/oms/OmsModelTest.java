@@ -1,0 +1,280 @@
+package io.kestrel.oms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.constraints.IntRange;
+
+/** Random trading, with every link lagging by itself and snapshots in mid-traffic, compared with {@link OmsModel}. */
+class OmsModelTest {
+    private static final int ACCOUNTS = 6;
+    private static final int STEPS = 2_500;
+
+    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
+    void agreesWithThePlainModel(
+            @ForAll long seed,
+            @ForAll @IntRange(min = 1, max = 3) int omsGroups,
+            @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
+            @ForAll boolean hugePrices) {
+        Run run = new Run(new SplittableRandom(seed), omsGroups, matchingGroups, hugePrices ? 1L << 48 : 1);
+        for (int step = 0; step < STEPS; step++) {
+            run.step();
+        }
+        run.finish();
+
+        assertThat(run.restores).isPositive();
+        assertThat(run.kinds).containsAll(EnumSet.range(Report.Kind.ACCEPTED, Report.Kind.LOGGED_IN));
+    }
+
+    private static final class Run {
+        final Set<Report.Kind> kinds = EnumSet.noneOf(Report.Kind.class);
+        int restores;
+        private final SplittableRandom random;
+        private final Exchange exchange;
+        private final int matchingGroups;
+        private final long tick;
+        private final List<OmsModel> models = new ArrayList<>();
+        private int transfers;
+
+        Run(SplittableRandom random, int omsGroups, int matchingGroups, long tick) {
+            this.random = random;
+            this.matchingGroups = matchingGroups;
+            this.tick = tick;
+            exchange = new Exchange(omsGroups, matchingGroups, ACCOUNTS);
+            exchange.groups.forEach(oms -> models.add(new OmsModel(exchange, oms.group)));
+            for (int account = 1; account <= ACCOUNTS; account++) {
+                login(account);
+                for (int asset = 0; asset <= Exchange.INSTRUMENTS; asset++) {
+                    move(account, asset, asset == 0 ? 3_000 * tick : 60);
+                }
+            }
+        }
+
+        void step() {
+            int account = random.nextInt(ACCOUNTS) + 1;
+            TestOms oms = exchange.groupOf(account);
+            int matchingGroup = random.nextInt(matchingGroups) + 1;
+            int choice = random.nextInt(100);
+            if (choice < 15) {
+                oms.submit(batch -> IntStream.range(0, random.nextInt(random.nextInt(10) == 0 ? 200 : 8))
+                        .forEach(unused -> addRequest(oms, batch)));
+            } else if (choice < 35) {
+                exchange.match(oms, matchingGroup, random.nextInt(60));
+            } else if (choice < 55) {
+                deliverReceipts(oms, matchingGroup, random.nextInt(8));
+            } else if (choice < 80) {
+                deliverResults(oms, matchingGroup, random.nextInt(random.nextInt(4) == 0 ? 200 : 30));
+            } else if (choice < 92) {
+                restores += oms.stepSnapshot(4096) ? 1 : 0;
+            } else if (choice < 98) {
+                interfere(account);
+            } else {
+                compareState(oms);
+            }
+            compareReports(oms);
+        }
+
+        private void interfere(int account) {
+            TestOms oms = exchange.groupOf(account);
+            OmsModel model = model(oms);
+            switch (random.nextInt(5)) {
+                case 0 -> login(account);
+                case 1 -> {
+                    oms.submit(batch -> Submission.disconnect(batch, account, model.disconnect(account)));
+                    if (random.nextInt(5) > 0) {
+                        login(account);
+                    }
+                }
+                case 2 -> move(account, random.nextInt(Exchange.INSTRUMENTS + 1), random.nextLong(-50, 50));
+                case 3 -> {
+                    int instrument = random.nextInt(Exchange.INSTRUMENTS + 1);
+                    TradingState state = random.nextInt(3) == 0 ? any(TradingState.values()) : TradingState.OPEN;
+                    model.states.put(instrument, state);
+                    oms.apply(new OmsChange.SetTrading(instrument, state));
+                }
+                default -> {
+                    OmsChange.StopAccount stop =
+                            new OmsChange.StopAccount(account, random.nextInt(5) == 0, random.nextBoolean());
+                    model.stop(account, stop.stopped(), stop.cancelOrders());
+                    oms.apply(stop);
+                }
+            }
+        }
+
+        private void login(int account) {
+            TestOms oms = exchange.groupOf(account);
+            int options = random.nextInt(8);
+            oms.submit(batch -> Submission.login(batch, account, model(oms).login(account, options), 1, 7, options));
+        }
+
+        private void move(int account, int asset, long amount) {
+            TestOms oms = exchange.groupOf(account);
+            OmsReply reply = oms.change(new OmsChange.Transfer(
+                    "key " + transfers++, List.of(new OmsChange.Movement(account, asset, amount))));
+            assertThat(reply instanceof OmsReply.Done).isEqualTo(model(oms).move(account, asset, amount));
+        }
+
+        private void addRequest(TestOms oms, Writer batch) {
+            OmsModel model = model(oms);
+            int account = oms.group + models.size() * random.nextInt(ACCOUNTS / models.size());
+            long last = model.lastRequest(account);
+            long earlier = last - random.nextInt(random.nextBoolean() ? 10 : 80);
+            Request request = switch (random.nextInt(20)) {
+                case 0, 1 -> earlier > 0 ? model.request(account, earlier) : newRequest(model, account, earlier);
+                case 2 -> newRequest(model, account, random.nextBoolean() ? earlier : last + 2);
+                default -> newRequest(model, account, last + 1);
+            };
+            long session = model.session(account) + (random.nextInt(50) == 0 ? 1 : 0);
+            Submission.request(batch, session, request);
+            model.onRequest(session, request);
+        }
+
+        private Request newRequest(OmsModel model, int account, long number) {
+            Action action = random.nextInt(3) == 0 ? any(Action.values()) : Action.NEW;
+            Request request = Requests.of(
+                    account,
+                    number,
+                    action,
+                    (int) rarely(Exchange.INSTRUMENTS + 1, random.nextInt(Exchange.INSTRUMENTS) + 1),
+                    0);
+            if (request.hasTarget()) {
+                List<OmsReply.Order> open = model.openOrders(account);
+                request.target = number - random.nextInt(10);
+                if (!open.isEmpty() && random.nextInt(4) > 0) {
+                    OmsReply.Order target = open.get(random.nextInt(open.size()));
+                    request.target = target.request();
+                    request.instrument = target.instrument();
+                }
+            }
+            if (request.entersOrder()) {
+                request.buy = random.nextBoolean();
+                request.tif = random.nextBoolean() ? TimeInForce.GTC : any(TimeInForce.values());
+                request.price = rarely(random.nextBoolean() ? random.nextLong() : 0, random.nextLong(10, 20) * tick);
+            }
+            if (request.entersOrder() || action == Action.REDUCE) {
+                request.quantity = rarely(random.nextLong(), random.nextLong(1, 12));
+            }
+            return request;
+        }
+
+        private <E> E any(E[] choices) {
+            return choices[random.nextInt(choices.length)];
+        }
+
+        private long rarely(long odd, long usual) {
+            return random.nextInt(40) == 0 ? odd : usual;
+        }
+
+        private void deliverReceipts(TestOms oms, int matchingGroup, int limit) {
+            Block block = exchange.deliver(Streams.receipts(matchingGroup), oms, limit)
+                    .orElseThrow();
+            TestStream.decode(block, Receipt.CODEC::read)
+                    .forEach(receipt -> model(oms).onReceipt(matchingGroup, receipt));
+        }
+
+        private void deliverResults(TestOms oms, int matchingGroup, int limit) {
+            long digest = oms.machine.digest();
+            Optional<Block> block = exchange.deliver(Streams.results(matchingGroup), oms, limit);
+            if (block.isEmpty()) {
+                assertThat(oms.machine.digest())
+                        .as("the digest after a block that must wait")
+                        .isEqualTo(digest);
+                return;
+            }
+            long id = block.get().after().id();
+            for (Result result : TestStream.decode(block.get(), in -> new Result().read(in))) {
+                model(oms).onResult(matchingGroup, ++id, result);
+            }
+        }
+
+        void finish() {
+            for (int group = 1; group <= matchingGroups; group++) {
+                for (TestOms oms : exchange.groups) {
+                    exchange.match(oms, group, Integer.MAX_VALUE);
+                }
+                for (TestOms oms : exchange.groups) {
+                    deliverReceipts(oms, group, Integer.MAX_VALUE);
+                    deliverResults(oms, group, Integer.MAX_VALUE);
+                }
+            }
+            Map<Integer, Long> unaccounted = new TreeMap<>();
+            for (TestOms oms : exchange.groups) {
+                compareReports(oms);
+                compareState(oms);
+                assertThat(oms.trades().stream()
+                                .map(t -> List.of(
+                                                t.matchingGroup,
+                                                t.resultId,
+                                                t.instrument,
+                                                t.buyer,
+                                                t.seller,
+                                                t.price,
+                                                t.quantity)
+                                        .toString()))
+                        .isEqualTo(model(oms).trades);
+                assertThat(oms.venue().awaitingReceipt()).isZero();
+                oms.totals()
+                        .forEach(t ->
+                                unaccounted.merge(t.asset(), t.deposited() - t.available() - t.frozen(), Long::sum));
+            }
+            assertThat(unaccounted.values()).containsOnly(0L);
+        }
+
+        private void compareReports(TestOms oms) {
+            List<Report> reports = oms.reports();
+            reports.forEach(report -> kinds.add(report.kind));
+            assertThat(describe(reports)).isEqualTo(describe(model(oms).reports()));
+        }
+
+        private void compareState(TestOms oms) {
+            assertThat(oms.balances(OmsCall.GetBalances.all()))
+                    .isEqualTo(model(oms).balances());
+            for (int account = oms.group; account <= ACCOUNTS; account += models.size()) {
+                long after =
+                        random.nextBoolean() ? 0 : random.nextLong(model(oms).lastRequest(account) + 2);
+                assertThat(oms.openOrders(account, after))
+                        .isEqualTo(model(oms).openOrders(account).stream()
+                                .filter(order -> order.request() > after)
+                                .toList());
+            }
+            assertThat(oms.totals()).allMatch(total -> total.frozen() == total.needed());
+            assertThat(oms.venue().strayResults()).isZero();
+        }
+
+        private static List<String> describe(List<Report> reports) {
+            return reports.stream()
+                    .map(report -> report + " improvement=" + report.improvement
+                            + (report.echoed ? Requests.describe(report.echo) : ""))
+                    .toList();
+        }
+
+        private OmsModel model(TestOms oms) {
+            return models.get(oms.group - 1);
+        }
+    }
+}

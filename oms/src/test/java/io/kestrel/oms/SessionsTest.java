@@ -1,0 +1,153 @@
+package io.kestrel.oms;
+
+import static io.kestrel.oms.Requests.buy;
+import static io.kestrel.protocol.Submission.CANCEL_ON_DISCONNECT;
+import static io.kestrel.protocol.Submission.TAKE_OVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+    private static final long ANN = 1L << Submission.ATTEMPT_BITS;
+    private static final long BOB = -2L << Submission.ATTEMPT_BITS;
+    private static final long GATEWAY = 77;
+
+    private final Exchange exchange = new Exchange(1, 2, 3);
+    private final TestOms oms = exchange.groupOf(1);
+
+    @Test
+    void aRepeatedLoginGivesTheSameSession() {
+        assertThat(login(ANN + 1, 0).session).isEqualTo(1);
+        assertThat(login(ANN + 1, 0).session).isEqualTo(1);
+    }
+
+    @Test
+    void aNewLoginFencesTheOlderSessionsRequests() {
+        login(ANN + 1, 0);
+        login(ANN + 2, 0);
+
+        oms.submit(batch -> Submission.request(batch, 1, buy(1, 1, 10, 1)));
+
+        assertThat(oms.reports()).isEmpty();
+        assertThat(login(ANN + 2, 0).lastRequest).isZero();
+    }
+
+    @Test
+    void aDelayedLoginOrDisconnectDoesNotFenceALaterOne() {
+        login(ANN + 2, 0);
+        assertThat(login(ANN + 1, TAKE_OVER).outcome).isEqualTo(Outcome.FENCED);
+        oms.submit(batch -> Submission.disconnect(batch, 1, ANN + 1));
+        assertThat(login(ANN + 2, 0).session).isEqualTo(1);
+    }
+
+    @Test
+    void anotherClientMustTakeOverAndTheOustedLoginCannotComeBack() {
+        login(ANN + 1, TAKE_OVER);
+        assertThat(login(BOB + 1, 0).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(login(BOB + 1, TAKE_OVER).session).isEqualTo(2);
+        assertThat(login(BOB + 2, 0).session).isEqualTo(3);
+
+        assertThat(login(ANN + 1, TAKE_OVER).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(login(ANN + 2, 0).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(login(ANN + 2, TAKE_OVER).session).isEqualTo(4);
+    }
+
+    @Test
+    void anUnknownAccountIsRefused() {
+        oms.submit(batch -> Submission.login(batch, 4, ANN, 1, GATEWAY, 0));
+        assertThat(oms.reports())
+                .map(Report::toString)
+                .containsExactly("login_refused account=4 outcome=unknown_account");
+    }
+
+    @Test
+    void revokingAKeyEndsItsSessionAndRefusesItButNotTheNextKey() {
+        login(ANN + 1, 0);
+        oms.apply(new OmsChange.Revoke(new Identity(Scope.TRADE, "1", 1)));
+
+        assertThat(oms.reports()).map(Report::toString).containsExactly("session_ended account=1 outcome=revoked_key");
+        assertThat(login(ANN + 2, 0).outcome).isEqualTo(Outcome.REVOKED_KEY);
+        oms.submit(batch -> Submission.login(batch, 1, ANN + 3, 2, GATEWAY, 0));
+        assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGGED_IN);
+    }
+
+    @Test
+    void aDeadGatewaysOrdersAreCancelledWithoutUsingTheTradersNumbers() {
+        restAnOrderOnEachMatchingGroup();
+        tickFor(Submission.LEASE_MS - 250);
+        assertThat(oms.reports()).isEmpty();
+
+        tickFor(250);
+        exchange.drain();
+
+        assertThat(oms.reports())
+                .map(Report::toString)
+                .containsExactly(
+                        "session_ended account=1 outcome=gateway_lost",
+                        "cancelled account=1 number=3 request=1 instrument=1 buy order_price=10 quantity=1 filled=0 open=0 cause=0",
+                        "cancelled account=1 number=4 request=2 instrument=2 buy order_price=10 quantity=1 filled=0 open=0 cause=0");
+        assertThat(oms.machine.needsTicks()).isFalse();
+        assertThat(login(ANN + 2, 0).lastRequest).isEqualTo(2);
+    }
+
+    @Test
+    void aLeaseOutlastsRenewalsAndTheGroupsOwnOutage() {
+        restAnOrderOnEachMatchingGroup();
+        for (int renewal = 0; renewal < 30; renewal++) {
+            tickFor(Submission.LEASE_RENEWAL_MS);
+            oms.submit(batch -> Submission.lease(batch, GATEWAY));
+        }
+        oms.timeMs += 3_600_000;
+        tickFor(250);
+        exchange.drain();
+
+        assertThat(oms.machine.openOrders()).isEqualTo(2);
+    }
+
+    @Test
+    void aTraderWhoHasMovedKeepsItsOrdersWhenTheOldGatewayDies() {
+        restAnOrderOnEachMatchingGroup();
+        oms.submit(batch -> Submission.login(batch, 1, ANN + 2, 1, GATEWAY + 1, CANCEL_ON_DISCONNECT));
+        for (int renewal = 0; renewal < 30; renewal++) {
+            tickFor(Submission.LEASE_RENEWAL_MS);
+            oms.submit(batch -> Submission.lease(batch, GATEWAY + 1));
+        }
+        exchange.drain();
+
+        assertThat(oms.machine.openOrders()).isEqualTo(2);
+    }
+
+    private void restAnOrderOnEachMatchingGroup() {
+        oms.apply(new OmsChange.Transfer("cash", List.of(new OmsChange.Movement(1, 0, 100))));
+        login(ANN + 1, CANCEL_ON_DISCONNECT);
+        Request second = buy(1, 2, 10, 1);
+        second.instrument = 2;
+        oms.submit(
+                batch -> List.of(buy(1, 1, 10, 1), second).forEach(request -> Submission.request(batch, 1, request)));
+        exchange.drain();
+        assertThat(oms.reports()).hasSize(2);
+    }
+
+    private void tickFor(long ms) {
+        for (long passed = 0; passed < ms; passed += 250) {
+            oms.timeMs += 250;
+            oms.command(TestOms.NODE, new OmsCall.Tick());
+        }
+    }
+
+    private Report login(long token, int options) {
+        oms.submit(batch -> Submission.login(batch, 1, token, 1, GATEWAY, options));
+        Report answer = oms.reports().get(0);
+        assertThat(answer.token).isEqualTo(token);
+        return answer;
+    }
+}

@@ -1,0 +1,201 @@
+package io.kestrel.oms;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsReply.Balance;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Image;
+import io.kestrel.stream.Outboxes;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One order-management machine with its output, which can be swapped for its own snapshot in mid-traffic. */
+final class TestOms {
+    static final Identity ADMIN = new Identity(Scope.ADMIN, "alice", 1);
+    static final Identity NODE = new Identity(Scope.NODE, "oms-1-a", 1);
+
+    final int group;
+    OmsMachine machine;
+    long timeMs = 1_000_000;
+    private Map<String, TestStream> streams = new TreeMap<>();
+    private long reportsRead;
+    private @Nullable Snapshot snapshot;
+
+    private interface Input<T> {
+        T giveTo(OmsMachine machine);
+    }
+
+    private record Snapshot(
+            Image image, ByteArrayOutputStream bytes, Map<String, TestStream> streams, List<Input<?>> laterInput) {}
+
+    TestOms(int group) {
+        this.group = group;
+        machine = new OmsMachine(group, outboxes(streams));
+    }
+
+    static Outboxes outboxes(Map<String, TestStream> streams) {
+        return name -> streams.computeIfAbsent(name, unused -> new TestStream());
+    }
+
+    TestStream stream(String name) {
+        return requireNonNull(streams.get(name), name);
+    }
+
+    /** The reports since the last call. */
+    List<Report> reports() {
+        TestStream reports = stream(Streams.reports(group));
+        Block block = reports.block(reportsRead, reports.lastId());
+        reportsRead = reports.lastId();
+        return TestStream.decode(block, in -> new Report().read(in));
+    }
+
+    List<Trade> trades() {
+        return TestStream.decode(stream(Streams.trades(group)).all(), in -> new Trade().read(in));
+    }
+
+    void submit(Consumer<Writer> items) {
+        Writer batch = new Writer();
+        items.accept(batch);
+        long now = timeMs;
+        input(to -> {
+            to.onSubmit(batch.view(), now);
+            return true;
+        });
+    }
+
+    boolean offer(String stream, Block block) {
+        Block copy = block.copy();
+        long now = timeMs;
+        return input(to -> to.onBlock(stream, copy, now));
+    }
+
+    OmsReply change(OmsChange change) {
+        return command(ADMIN, new OmsCall.Admin(ADMIN, change));
+    }
+
+    void apply(OmsChange change) {
+        assertThat(change(change)).isEqualTo(new OmsReply.Done(false));
+    }
+
+    OmsReply command(Identity caller, OmsCall call) {
+        DirectBuffer body = OmsCall.CODEC.encode(call);
+        assertThat(machine.vet(caller, false, body)).isEmpty();
+        long now = timeMs;
+        return OmsReply.CODEC.decode(input(to -> to.onCommand(body, now)));
+    }
+
+    <R extends OmsReply> R query(OmsCall.Query query, Class<R> type) {
+        long digest = machine.digest();
+        DirectBuffer reply = machine.onQuery(OmsCall.CODEC.encode(query));
+        assertThat(machine.digest()).as("the digest after a query").isEqualTo(digest);
+        assertThat(reply.capacity()).isLessThanOrEqualTo(1 << 20);
+        return type.cast(OmsReply.CODEC.decode(reply));
+    }
+
+    OmsReply.Venue venue() {
+        return query(new OmsCall.GetVenue(), OmsReply.Venue.class);
+    }
+
+    List<Balance> balances(OmsCall.GetBalances from) {
+        List<Balance> balances = new ArrayList<>();
+        for (OmsCall.GetBalances get = from; ; ) {
+            OmsReply.Balances page = query(get, OmsReply.Balances.class);
+            balances.addAll(page.balances());
+            if (!page.more()) {
+                return balances;
+            }
+            get = get.after(page);
+        }
+    }
+
+    List<OmsReply.Order> openOrders(int account, long afterRequest) {
+        List<OmsReply.Order> orders = new ArrayList<>();
+        for (long after = afterRequest; ; after = orders.get(orders.size() - 1).request()) {
+            OmsReply.OpenOrders page = query(new OmsCall.GetOpenOrders(account, after), OmsReply.OpenOrders.class);
+            orders.addAll(page.orders());
+            if (!page.more()) {
+                return orders;
+            }
+        }
+    }
+
+    /** Every page's share of every asset. */
+    List<OmsReply.AssetTotal> totals() {
+        List<OmsReply.AssetTotal> shares = new ArrayList<>();
+        for (OmsCall.GetTotals get = new OmsCall.GetTotals(0, 0); ; ) {
+            OmsReply.Totals page = query(get, OmsReply.Totals.class);
+            shares.addAll(page.assets());
+            if (!page.more()) {
+                return shares;
+            }
+            get = page.next();
+        }
+    }
+
+    /**
+     * Starts a snapshot or reads its next piece. After the last, restores it, replays what has come since, and goes on
+     * with that machine instead.
+     *
+     * @return whether the machine was replaced
+     */
+    boolean stepSnapshot(int chunkBytes) {
+        if (snapshot == null) {
+            Map<String, TestStream> copies = new TreeMap<>();
+            streams.forEach((name, stream) -> outboxes(copies).named(name).append(stream.all()));
+            snapshot = new Snapshot(machine.image(), new ByteArrayOutputStream(), copies, new ArrayList<>());
+            return false;
+        }
+        byte[] piece = new byte[chunkBytes];
+        ByteBuffer chunk = ByteBuffer.wrap(piece);
+        boolean more = snapshot.image.writeTo(chunk);
+        snapshot.bytes.write(piece, 0, chunk.position());
+        if (!more) {
+            restore(snapshot);
+            snapshot = null;
+        }
+        return !more;
+    }
+
+    private void restore(Snapshot from) {
+        OmsMachine restored = new OmsMachine(group, outboxes(from.streams));
+        try {
+            restored.restore(new ByteArrayInputStream(from.bytes.toByteArray()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        from.laterInput.forEach(input -> input.giveTo(restored));
+        assertThat(restored.digest()).isEqualTo(machine.digest());
+        assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
+        from.streams.forEach((name, stream) ->
+                assertThat(stream.all()).as(name).isEqualTo(stream(name).all()));
+        machine = restored;
+        streams = from.streams;
+    }
+
+    private <T> T input(Input<T> input) {
+        if (snapshot != null) {
+            snapshot.laterInput.add(input);
+        }
+        return input.giveTo(machine);
+    }
+}
