@@ -1,0 +1,318 @@
+package io.kestrel.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TraderMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trades as one account, from any thread. It hides the loss of gateways and leaders: a request takes effect once, and
+ * each report comes once and in order.
+ *
+ * <p>The listener is called, and futures complete, on the trader's own thread, which must not be made to wait.
+ */
+public final class Trader implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
+
+    /**
+     * How a request was answered.
+     *
+     * @param request the request's number, by which its order is known
+     * @param group the matching group that took it, or zero
+     * @param sequence its place in that group's input, or zero
+     */
+    public record Answer(long request, Outcome outcome, int group, long sequence) {
+        public boolean isAccepted() {
+            return outcome == Outcome.ACCEPTED;
+        }
+    }
+
+    private record Unsent(Request request, CompletableFuture<Answer> answer) {}
+
+    private final EventLoop loop;
+    private final TraderSession session;
+    private final Semaphore room;
+    private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+    private final Set<Consumer<Throwable>> awaited = ConcurrentHashMap.newKeySet();
+    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
+    private final Long2ObjectHashMap<CompletableFuture<Answer>> answers = new Long2ObjectHashMap<>();
+    private volatile @Nullable KestrelException ended;
+    private volatile String lastFailure = "no gateway has answered";
+
+    private Trader(List<Address> gateways, Key key, Tls tls, TraderOptions options, TraderListener listener) {
+        room = new Semaphore(options.maxUnanswered());
+        loop = EventLoop.client(
+                "kestrel-trader", tls, cause -> end(new KestrelException("the trader has failed: " + cause, cause)));
+        try {
+            session = loop.call(() -> {
+                TraderLoop sessions = new TraderLoop(loop);
+                loop.add(nowNs -> {
+                    sendUnsent();
+                    return sessions.poll(nowNs);
+                });
+                return sessions.open(gateways, key, options, new Relay(listener));
+            });
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+    }
+
+    /** Logs on over loopback, for new reports only. */
+    public static Trader connect(List<Address> gateways, Key key, TraderListener listener) {
+        return connect(gateways, key, Tls.NONE, TraderOptions.DEFAULT, listener);
+    }
+
+    /** Returns once logged on, or throws a {@link KestrelException} that says why it is not. */
+    public static Trader connect(
+            List<Address> gateways, Key key, Tls tls, TraderOptions options, TraderListener listener) {
+        Trader trader = new Trader(gateways, key, tls, options, listener);
+        if (!trader.loggedOn
+                .completeOnTimeout(false, CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            KestrelException cause = trader.ended;
+            trader.close();
+            throw cause != null ? cause : new KestrelException("cannot log on: " + trader.lastFailure);
+        }
+        return trader;
+    }
+
+    public CompletableFuture<Answer> buy(int instrument, long price, long quantity, TimeInForce tif) {
+        return send(order(Action.NEW, instrument, true, price, quantity, tif));
+    }
+
+    public CompletableFuture<Answer> sell(int instrument, long price, long quantity, TimeInForce tif) {
+        return send(order(Action.NEW, instrument, false, price, quantity, tif));
+    }
+
+    public CompletableFuture<Answer> cancel(int instrument, long order) {
+        return send(aimed(order(Action.CANCEL, instrument, false, 0, 0, TimeInForce.GTC), order));
+    }
+
+    /** Takes lots off an order, which keeps its place. */
+    public CompletableFuture<Answer> reduce(int instrument, long order, long lots) {
+        return send(aimed(order(Action.REDUCE, instrument, false, 0, lots, TimeInForce.GTC), order));
+    }
+
+    /** Cancels an order and enters another, or does neither if the first is no longer open. */
+    public CompletableFuture<Answer> replace(
+            int instrument, long order, boolean buy, long price, long quantity, TimeInForce tif) {
+        return send(aimed(order(Action.REPLACE, instrument, buy, price, quantity, tif), order));
+    }
+
+    public CompletableFuture<Answer> cancelAll(int instrument) {
+        return send(order(Action.CANCEL_ALL, instrument, false, 0, 0, TimeInForce.GTC));
+    }
+
+    public CompletableFuture<List<OmsReply.Balance>> balances() {
+        OmsCall.GetBalances first = OmsCall.GetBalances.of(session.account());
+        return pages(
+                first,
+                OmsReply.Balances.class,
+                OmsReply.Balances::balances,
+                page -> page.more() ? first.after(page) : null);
+    }
+
+    public CompletableFuture<List<OmsReply.Order>> openOrders() {
+        return pages(
+                new OmsCall.GetOpenOrders(session.account(), 0),
+                OmsReply.OpenOrders.class,
+                OmsReply.OpenOrders::orders,
+                page -> page.more()
+                        ? new OmsCall.GetOpenOrders(
+                                session.account(), last(page.orders()).request())
+                        : null);
+    }
+
+    public CompletableFuture<List<OmsReply.Listing>> instruments() {
+        return pages(
+                new OmsCall.GetInstruments(0),
+                OmsReply.Instruments.class,
+                OmsReply.Instruments::listings,
+                page -> page.more()
+                        ? new OmsCall.GetInstruments(
+                                last(page.listings()).instrument().id())
+                        : null);
+    }
+
+    /** How far the request of this number has come. */
+    public CompletableFuture<OmsReply.OrderState> order(long request) {
+        return query(new OmsCall.GetOrder(session.account(), request), OmsReply.OrderState.class);
+    }
+
+    /** Where a later run would resume. Inside {@link TraderListener#onReport} it includes that report. */
+    public ReportCursor cursor() {
+        return ended != null ? session.cursor() : loop.call(session::cursor);
+    }
+
+    /** Disconnects, and fails every future that is still waiting. Those requests may yet take effect. */
+    @Override
+    public void close() {
+        loop.close();
+        end(new KestrelException("the trader is closed"));
+    }
+
+    private CompletableFuture<Answer> send(Request request) {
+        if (ended == null && !room.tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new KestrelException("too many requests are unanswered; this one was not sent"));
+        }
+        CompletableFuture<Answer> answer = newFuture();
+        loop.execute(() -> unsent.add(new Unsent(request, answer)));
+
+        return answer;
+    }
+
+    private void sendUnsent() {
+        for (Unsent next = unsent.peek(); next != null; next = unsent.peek()) {
+            long number = session.send(next.request());
+            if (number == TraderSession.NOT_SENT) {
+                return;
+            }
+            answers.put(number, unsent.remove().answer());
+        }
+    }
+
+    private <R extends OmsReply> CompletableFuture<R> query(OmsCall.Query query, Class<R> type) {
+        CompletableFuture<R> result = newFuture();
+        loop.execute(() -> session.query(query, reply -> {
+            if (reply instanceof OmsReply.Failed failed) {
+                result.completeExceptionally(new KestrelException(failed.cause()));
+            } else {
+                result.complete(type.cast(reply));
+            }
+        }));
+        return result;
+    }
+
+    private <R extends OmsReply, T> CompletableFuture<List<T>> pages(
+            OmsCall.Query first, Class<R> type, Function<R, List<T>> items, Function<R, OmsCall.@Nullable Query> next) {
+        return query(first, type).thenCompose(page -> {
+            OmsCall.Query following = next.apply(page);
+            return following == null
+                    ? CompletableFuture.completedFuture(items.apply(page))
+                    : pages(following, type, items, next)
+                            .thenApply(rest -> Stream.concat(items.apply(page).stream(), rest.stream())
+                                    .toList());
+        });
+    }
+
+    /** A future that fails if the trader ends first. */
+    private <T> CompletableFuture<T> newFuture() {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Consumer<Throwable> abandon = future::completeExceptionally;
+        awaited.add(abandon);
+        var unused = future.whenComplete((value, failure) -> awaited.remove(abandon));
+        KestrelException cause = ended;
+        if (cause != null) {
+            future.completeExceptionally(cause);
+        }
+        return future;
+    }
+
+    private synchronized void end(KestrelException cause) {
+        if (ended == null) {
+            ended = cause;
+            loggedOn.complete(false);
+            awaited.forEach(abandon -> abandon.accept(cause));
+        }
+    }
+
+    private static Request order(Action action, int instrument, boolean buy, long price, long lots, TimeInForce tif) {
+        if (instrument < 0) {
+            throw new IllegalArgumentException("there is no instrument " + instrument);
+        }
+        Request request = new Request();
+        request.action = action;
+        request.instrument = instrument;
+        request.buy = buy;
+        request.price = price;
+        request.quantity = lots;
+        request.tif = requireNonNull(tif);
+        return request;
+    }
+
+    private static Request aimed(Request request, long order) {
+        request.target = order;
+        return request;
+    }
+
+    private static <T> T last(List<T> items) {
+        return items.get(items.size() - 1);
+    }
+
+    /** Completes the futures, and passes everything on. */
+    private final class Relay implements TraderListener {
+        private final TraderListener user;
+
+        Relay(TraderListener user) {
+            this.user = user;
+        }
+
+        @Override
+        public void onLoggedOn(TraderMessage.LoggedOn logon) {
+            user.onLoggedOn(logon);
+            loggedOn.complete(true);
+        }
+
+        @Override
+        public void onReport(Report report) {
+            user.onReport(report);
+        }
+
+        @Override
+        public void onAnswer(Report answer) {
+            room.release();
+            user.onAnswer(answer);
+            requireNonNull(answers.remove(answer.request))
+                    .complete(new Answer(answer.request, answer.outcome, answer.group, answer.sequence));
+        }
+
+        @Override
+        public void onReportsLost(long afterReport) {
+            user.onReportsLost(afterReport);
+        }
+
+        @Override
+        public void onSnapshot(TraderMessage.Snapshot part) {
+            user.onSnapshot(part);
+        }
+
+        @Override
+        public void onDisconnected(String cause) {
+            lastFailure = cause;
+            user.onDisconnected(cause);
+        }
+
+        @Override
+        public void onEnded(CloseCause cause, String detail) {
+            end(new KestrelException(cause.label() + ": " + detail));
+            user.onEnded(cause, detail);
+            loop.close();
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Note;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Each account's {@link Note}s. Only its live session may write them, so a login fences them as it does requests. */
+final class Notebooks {
+    static final long ACCOUNT_BYTES = 128L << 20;
+    static final long GROUP_BYTES = 4L << 30;
+    private static final int PAGE_BYTES = 256 << 10;
+
+    // A book's fields. The book of slot 0 counts the bytes of all.
+    private static final int NEWEST = 0;
+    private static final int BYTES = 1;
+    private static final int SESSION_HAS_WRITTEN = 2;
+    private static final int WRITERS_LAST_REQUEST = 3;
+
+    // A note's fields.
+    private static final int NEWER = 0;
+    private static final int OLDER = 1;
+    private static final int LENGTH = 2;
+    private static final int FIRST_CHUNK = 3;
+
+    /** The next chunk, then bytes. */
+    private static final int CHUNK_WORDS = 8;
+
+    private static final int CHUNK_BYTES = (CHUNK_WORDS - 1) * Long.BYTES;
+    private static final int NOTE_OVERHEAD_BYTES = 128;
+
+    private final Accounts accounts;
+    private final Table books;
+    private final Table notes;
+    private final Pool chunks;
+
+    Notebooks(Memory memory, Accounts accounts) {
+        this.accounts = accounts;
+        books = new Table(memory, 4);
+        notes = new Table(memory, 4);
+        chunks = new Pool(memory, CHUNK_WORDS);
+    }
+
+    /** Call it as a new session starts. */
+    void onLogin(int slot) {
+        int book = books.find(slot, 0);
+        if (books.get(book, SESSION_HAS_WRITTEN) != 0) {
+            books.set(book, SESSION_HAS_WRITTEN, 0);
+            books.set(book, WRITERS_LAST_REQUEST, accounts.get(slot, Accounts.LAST_REQUEST));
+        }
+    }
+
+    /** Stores all of the notes or none. Returns why not, or empty. */
+    String store(int account, long token, List<Note> changes) {
+        int slot = accounts.slot(account);
+        if (accounts.get(slot, Accounts.SESSION) == 0 || accounts.detail(slot, Accounts.TOKEN) != token) {
+            return "the session has ended";
+        }
+        if (changes.stream()
+                        .mapToLong(Note::key)
+                        .filter(key -> key != 0)
+                        .distinct()
+                        .count()
+                != changes.size()) {
+            return "the keys of notes must differ, and not be zero";
+        }
+        long growth = 0;
+        for (Note note : changes) {
+            growth += cost(note.value().capacity()) - cost(notes.get(notes.find(slot, note.key()), LENGTH));
+        }
+        int book = books.findOrInsert(slot, 0);
+        int all = books.findOrInsert(0, 0);
+        if (books.get(book, BYTES) + growth > ACCOUNT_BYTES || books.get(all, BYTES) + growth > GROUP_BYTES) {
+            return "there is no room for more notes";
+        }
+        books.add(book, BYTES, growth);
+        books.add(all, BYTES, growth);
+        books.set(book, SESSION_HAS_WRITTEN, 1);
+        for (Note note : changes) {
+            remove(book, notes.find(slot, note.key()));
+            if (note.value().capacity() > 0) {
+                add(book, notes.insert(slot, note.key()), note.value());
+            }
+        }
+        return "";
+    }
+
+    /** The notes after this key, or from the first if it is zero. An empty page is the end. */
+    List<Note> page(int account, long afterKey) {
+        int slot = accounts.slot(account);
+        long row =
+                afterKey == 0 ? books.get(books.find(slot, 0), NEWEST) : notes.get(notes.find(slot, afterKey), OLDER);
+        List<Note> page = new ArrayList<>();
+        for (long bytes = 0; row != Pool.NONE && bytes < PAGE_BYTES; row = notes.get((int) row, OLDER)) {
+            page.add(new Note(notes.key2((int) row), read((int) row)));
+            bytes += cost(notes.get((int) row, LENGTH));
+        }
+        return page;
+    }
+
+    /** The account's last request when the last session that wrote notes was over. Later ones are another client's. */
+    long writersLastRequest(int account) {
+        return books.get(books.find(accounts.slot(account), 0), WRITERS_LAST_REQUEST);
+    }
+
+    private static long cost(long length) {
+        return length == 0 ? 0 : length + NOTE_OVERHEAD_BYTES;
+    }
+
+    private void add(int book, int row, DirectBuffer value) {
+        int newest = (int) books.get(book, NEWEST);
+        if (newest != Pool.NONE) {
+            notes.set(newest, NEWER, row);
+        }
+        notes.set(row, OLDER, newest);
+        books.set(book, NEWEST, row);
+        notes.set(row, LENGTH, value.capacity());
+        ByteBuffer padded = padded(value.capacity());
+        value.getBytes(0, padded, 0, value.capacity());
+        int next = Pool.NONE;
+        for (int at = padded.capacity() - CHUNK_BYTES; at >= 0; at -= CHUNK_BYTES) {
+            int chunk = chunks.allocate();
+            chunks.set(chunk, 0, next);
+            for (int word = 1; word < CHUNK_WORDS; word++) {
+                chunks.set(chunk, word, padded.getLong(at + (word - 1) * Long.BYTES));
+            }
+            next = chunk;
+        }
+        notes.set(row, FIRST_CHUNK, next);
+    }
+
+    private DirectBuffer read(int row) {
+        int length = (int) notes.get(row, LENGTH);
+        ByteBuffer padded = padded(length);
+        for (int chunk = (int) notes.get(row, FIRST_CHUNK); chunk != Pool.NONE; chunk = (int) chunks.get(chunk, 0)) {
+            for (int word = 1; word < CHUNK_WORDS; word++) {
+                padded.putLong(chunks.get(chunk, word));
+            }
+        }
+        return new UnsafeBuffer(padded, 0, length);
+    }
+
+    private void remove(int book, int row) {
+        if (row == Pool.NONE) {
+            return;
+        }
+        for (int chunk = (int) notes.get(row, FIRST_CHUNK); chunk != Pool.NONE; ) {
+            int next = (int) chunks.get(chunk, 0);
+            chunks.free(chunk);
+            chunk = next;
+        }
+        int newer = (int) notes.get(row, NEWER);
+        int older = (int) notes.get(row, OLDER);
+        if (older != Pool.NONE) {
+            notes.set(older, NEWER, newer);
+        }
+        if (newer != Pool.NONE) {
+            notes.set(newer, OLDER, older);
+        } else {
+            books.set(book, NEWEST, older);
+        }
+        notes.remove(row);
+    }
+
+    private static ByteBuffer padded(int length) {
+        return ByteBuffer.allocate((length + CHUNK_BYTES - 1) / CHUNK_BYTES * CHUNK_BYTES);
+    }
+}
