@@ -43,11 +43,11 @@ final class Ports {
     private final Map<Address, Port> ports = new HashMap<>();
     private final AtomicInteger connections = new AtomicInteger();
 
-    synchronized void join(Address address, EventLoop loop, io.netty.channel.EventLoop io, Taker taker) {
+    synchronized void join(Address address, Tls tls, EventLoop loop, io.netty.channel.EventLoop io, Taker taker) {
         Port port = ports.get(address);
         if (port == null) {
             port = new Port(loop);
-            bind(address, io, port);
+            bind(address, tls, io, port);
             ports.put(address, port);
         }
         port.sharers.add(new Sharer(loop, taker));
@@ -60,11 +60,12 @@ final class Ports {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private static void bind(Address address, io.netty.channel.EventLoop io, Port port) {
+    private static void bind(Address address, Tls tls, io.netty.channel.EventLoop io, Port port) {
         InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
         if (local.isUnresolved()) {
             throw cannotListen(address, "the host is unknown");
         }
+        tls.requireCertificateFor(local);
         EpollServerSocketChannel channel = new EpollServerSocketChannel(TcpNetwork.familyOf(local));
         channel.config().setReuseAddress(true).setBacklog(BACKLOG);
         channel.pipeline().addLast(port);

@@ -40,7 +40,12 @@ final class TcpNetwork implements Network {
         requireLoop();
         Keys keys = requireNonNull(host.keys(), "a client's loop cannot listen");
         host.ports()
-                .join(address, loop, io, (channel, refusal) -> accept(channel, keys, refusal, maxFrameBytes, listener));
+                .join(
+                        address,
+                        host.tls(),
+                        loop,
+                        io,
+                        (channel, refusal) -> accept(channel, keys, refusal, maxFrameBytes, listener));
     }
 
     @Override

@@ -65,13 +65,16 @@ public final class Tls {
 
     /** What a listener of another protocol must use on this address, or null if it may go without. */
     public @Nullable SslContext serverContext(Address address) {
-        if (!isRequiredFor(new InetSocketAddress(address.host(), address.port()))) {
-            return null;
+        InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
+        requireCertificateFor(local);
+        return isRequiredFor(local) ? server : null;
+    }
+
+    void requireCertificateFor(InetSocketAddress local) {
+        if (server == null && isRequiredFor(local)) {
+            throw new IllegalArgumentException(
+                    "listening on " + local.getHostString() + " needs TLS, but there is no certificate");
         }
-        if (server == null) {
-            throw new IllegalArgumentException("listening on " + address + " needs TLS, but there is no certificate");
-        }
-        return server;
     }
 
     boolean isRequiredFor(InetSocketAddress peer) {
@@ -122,7 +125,7 @@ public final class Tls {
     private static SslContext build(SslContextBuilder builder, Path authority) {
         try {
             return builder.trustManager(authority.toFile())
-                    .sslProvider(SslProvider.JDK)
+                    .sslProvider(SslProvider.OPENSSL)
                     .protocols(PROTOCOL)
                     .build();
         } catch (SSLException e) {

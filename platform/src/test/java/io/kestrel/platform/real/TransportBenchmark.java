@@ -15,6 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Measures two loops on loopback, in the clear and with TLS. The command is in docs/transport.md. */
 final class TransportBenchmark {
+    private static final int TICKS = 600;
     private static final int LINKS = 8000;
     private static final int ROUND_TRIPS = 40_000;
     private static final long STREAM_BYTES = 3L << 30;
@@ -30,6 +31,7 @@ final class TransportBenchmark {
         Tls client = certificates.client();
         IoUtil.delete(folder.toFile(), false);
         try (Loopback net = new Loopback()) {
+            ticks(net.server);
             worker(net.server);
             links("clear", net);
         }
@@ -55,8 +57,17 @@ final class TransportBenchmark {
         crowd(name, net);
     }
 
+    private static void ticks(EventLoop loop) {
+        Trips ticks = new Trips(TICKS);
+        loop.execute(() -> loop.add(nowNs -> {
+            ticks.next();
+            return false;
+        }));
+        ticks.report("idle tick");
+    }
+
     private static void worker(EventLoop loop) {
-        Trips trips = new Trips();
+        Trips trips = new Trips(ROUND_TRIPS);
         Worker worker = loop.worker("idle");
         loop.execute(new Runnable() {
             @Override
@@ -66,11 +77,11 @@ final class TransportBenchmark {
                 }
             }
         });
-        trips.report("worker");
+        trips.report("worker round trip");
     }
 
     private static void echo(String name, Loopback net) {
-        Trips trips = new Trips();
+        Trips trips = new Trips(ROUND_TRIPS);
         DirectBuffer ping = new UnsafeBuffer(new byte[48]);
         net.client.execute(() -> net.client.network().connect(net.address, Loopback.TRADER, new Recorder() {
             @Override
@@ -85,7 +96,7 @@ final class TransportBenchmark {
                 }
             }
         }));
-        trips.report(name + " echo");
+        trips.report(name + " round trip");
     }
 
     private static void stream(String name, Loopback net) {
@@ -162,23 +173,32 @@ final class TransportBenchmark {
 
     /** Times trips that follow one another. The first half warms up. */
     private static final class Trips {
-        private final long[] startNs = new long[ROUND_TRIPS + 1];
+        private final long[] startNs;
         private final CompletableFuture<Boolean> done = new CompletableFuture<>();
         private int count;
 
+        Trips(int trips) {
+            startNs = new long[trips + 1];
+        }
+
         boolean next() {
-            startNs[count++] = System.nanoTime();
-            return count <= ROUND_TRIPS || !done.complete(true);
+            if (count < startNs.length) {
+                startNs[count++] = System.nanoTime();
+            }
+            if (count == startNs.length) {
+                done.complete(true);
+            }
+            return count < startNs.length;
         }
 
         void report(String name) {
             done.join();
-            long[] tookNs = IntStream.range(ROUND_TRIPS / 2, ROUND_TRIPS)
+            long[] tookNs = IntStream.range(count / 2, count - 1)
                     .mapToLong(i -> startNs[i + 1] - startNs[i])
                     .sorted()
                     .toArray();
             System.out.printf(
-                    "%s round trip: p50 %d us, p99 %d us%n",
+                    "%s: p50 %d us, p99 %d us%n",
                     name, tookNs[tookNs.length / 2] / 1000, tookNs[tookNs.length * 99 / 100] / 1000);
         }
     }
