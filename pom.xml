@@ -20,6 +20,7 @@
     <module>node</module>
     <module>client</module>
     <module>gateway</module>
+    <module>websocket</module>
     <module>ledger</module>
     <module>operations</module>
     <module>lab</module>

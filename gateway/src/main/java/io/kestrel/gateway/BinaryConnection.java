@@ -3,6 +3,7 @@ package io.kestrel.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
+import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.session.TraderPort;
@@ -66,6 +67,12 @@ final class BinaryConnection implements TraderPort {
     }
 
     @Override
+    public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
+        send(loggedOn);
+        requireNonNull(session).sendReportsAfter(asked);
+    }
+
+    @Override
     public void sendReport(long streamId, Reader report) {
         Writer frame = reportsFrame(streamId).u8(report.remaining());
         send(frame.bytes(report.buffer(), report.position(), report.remaining()));
@@ -102,7 +109,7 @@ final class BinaryConnection implements TraderPort {
             throw new MalformedException("the first frame must be a logon");
         }
         logon.requireSupported();
-        Session started = sessions.logOn(link.identity(), logon, false, this);
+        Session started = sessions.logOn(link.identity(), logon, this);
         session = started;
         pulse = new Pulse(
                 platform,

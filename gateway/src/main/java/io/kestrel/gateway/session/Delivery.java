@@ -17,7 +17,7 @@ final class Delivery {
     private final Session session;
     private final TraderPort port;
 
-    private boolean live = true;
+    private boolean live;
     private boolean closed;
     private long sentReport;
     /** While behind: the next report lies after this ID. */
@@ -34,7 +34,7 @@ final class Delivery {
         this.group = group;
         this.session = session;
         this.port = port;
-        this.sentReport = lastReport;
+
         this.latestReport = lastReport;
         this.latestId = streamId;
     }

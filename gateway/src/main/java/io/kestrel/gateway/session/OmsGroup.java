@@ -26,6 +26,7 @@ final class OmsGroup {
     final Submitter submitter;
     final ReportFeed feed;
     final CatchUp catchUp;
+    final Listings listings = new Listings(this);
 
     private final String name;
     private final Caller caller;

@@ -2,6 +2,7 @@ package io.kestrel.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.ReportCursor;
 import io.kestrel.client.TraderSession;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.CloseCause;
@@ -45,14 +46,13 @@ public final class Session {
     /** A resubmitted batch also gets repeated answers, but the trader has asked for none above this. */
     private long highestResend;
 
-    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, boolean echo, TraderPort port) {
+    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port) {
         this.sessions = sessions;
         this.identity = identity;
         this.logon = logon;
         this.port = port;
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
-                | (logon.takeOver() ? Submission.TAKE_OVER : 0)
-                | (echo ? Submission.ECHO : 0);
+                | (logon.takeOver() ? Submission.TAKE_OVER : 0);
     }
 
     public int account() {
@@ -62,6 +62,18 @@ public final class Session {
     /** The trader has been sent all of its reports through this ID. Heartbeats carry it. */
     public long streamId() {
         return delivery == null ? 0 : delivery.streamId();
+    }
+
+    /** Starts the flow of reports. A port calls it once, when it is ready for them. */
+    public void sendReportsAfter(ReportCursor cursor) {
+        if (!closed) {
+            requireNonNull(delivery).resumeAfter(cursor.lastReport(), cursor.streamId());
+        }
+    }
+
+    /** The instruments of the account's group. Known once the session is logged on. */
+    public Listings listings() {
+        return requireNonNull(group).listings;
     }
 
     /** Passes a request on. Its answer comes as a report. */
@@ -214,12 +226,11 @@ public final class Session {
             number = report.session;
             highestRequest = report.lastRequest;
             lane = home.submitter.lane(number, port);
-            Delivery reports = new Delivery(sessions, home, this, port, report.lastReport, streamId);
-            delivery = reports;
-            if (logon.resume()) {
-                reports.resumeAfter(logon.lastReport(), logon.streamId());
-            }
-            port.send(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, reports.streamId()));
+            delivery = new Delivery(sessions, home, this, port, report.lastReport, streamId);
+            boolean missedSome = logon.resume() && logon.lastReport() < report.lastReport;
+            long fromId = missedSome ? Math.min(logon.streamId(), streamId) : streamId;
+            ReportCursor asked = new ReportCursor(missedSome ? logon.lastReport() : report.lastReport, fromId);
+            port.onLoggedOn(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, fromId), asked);
         }
     }
 

@@ -32,14 +32,10 @@ public final class Sessions {
         this.placement = new Placement(groups);
     }
 
-    /**
-     * Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed.
-     *
-     * @param echo whether reports repeat the requests that cause them
-     */
-    public Session logOn(Identity identity, TraderMessage.Logon logon, boolean echo, TraderPort port) {
+    /** Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. */
+    public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port) {
         resize(1);
-        Session session = new Session(this, identity, logon, echo, port);
+        Session session = new Session(this, identity, logon, port);
         // Later, so that a port is never called before it knows its session.
         timers.at(platform.nanoTime(), session::start);
         return session;

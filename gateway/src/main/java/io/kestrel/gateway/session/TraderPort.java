@@ -1,10 +1,18 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.client.ReportCursor;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.TraderMessage;
 
-/** What a session needs of a wire format. No call may close the session or call it back. */
+/** What a session needs of a wire format. No call may close the session. */
 public interface TraderPort {
+    /**
+     * The account's older connections are fenced, and requests may be submitted. Reports wait for
+     * {@link Session#sendReportsAfter}.
+     *
+     * @param asked where the logon asked them to start
+     */
+    void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked);
     /**
      * Sends a report.
      *
@@ -13,7 +21,7 @@ public interface TraderPort {
      */
     void sendReport(long streamId, Reader report);
 
-    /** Sends a logon's answer, a notice of lost reports or a part of a snapshot. */
+    /** Sends a notice of lost reports or a part of a snapshot. */
     void send(TraderMessage message);
 
     /** Tells the trader why, and closes the connection. It is the last call. */

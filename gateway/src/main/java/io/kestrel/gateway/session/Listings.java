@@ -1,0 +1,78 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A loop's copy of one group's instruments. A listing never changes, so the copy can only lack new ones. */
+public final class Listings {
+    private final OmsGroup group;
+    private final Map<String, Listed> bySymbol = new HashMap<>();
+    private final Map<Integer, Listed> byId = new HashMap<>();
+    private Set<Runnable> waiting = new LinkedHashSet<>();
+    private boolean refreshing;
+
+    Listings(OmsGroup group) {
+        this.group = group;
+    }
+
+    /** {@link Listed#UNKNOWN} if it is not in the copy. */
+    public Listed of(String symbol) {
+        return bySymbol.getOrDefault(symbol, Listed.UNKNOWN);
+    }
+
+    public Listed of(int id) {
+        return byId.getOrDefault(id, Listed.UNKNOWN);
+    }
+
+    /** Runs {@code then} once the copy has all that was listed before this call. Callers share the questions. */
+    public void refresh(Runnable then) {
+        waiting.add(then);
+        if (!refreshing) {
+            refreshing = true;
+            Set<Runnable> round = waiting;
+            waiting = new LinkedHashSet<>();
+            group.call(new OmsCall.GetVenue(), reply -> {
+                if (reply instanceof OmsReply.Venue venue && venue.instruments() == byId.size()) {
+                    finish(round);
+                } else {
+                    readAfter(0, round);
+                }
+            });
+        }
+    }
+
+    private void readAfter(int id, Set<Runnable> round) {
+        group.call(new OmsCall.GetInstruments(id), reply -> {
+            if (!(reply instanceof OmsReply.Instruments page)) {
+                throw new IllegalStateException(
+                        "order management does not give this gateway its instruments: " + reply);
+            }
+            int lastId = id;
+            for (OmsReply.Listing listing : page.listings()) {
+                Instrument one = listing.instrument();
+                Listed listed =
+                        new Listed(one.id(), one.symbol(), new BigDecimal(one.tick()), new BigDecimal(one.lot()));
+                bySymbol.put(one.symbol(), listed);
+                byId.put(one.id(), listed);
+                lastId = one.id();
+            }
+            if (page.more()) {
+                readAfter(lastId, round);
+            } else {
+                finish(round);
+            }
+        });
+    }
+
+    private void finish(Set<Runnable> round) {
+        refreshing = false;
+        waiting.stream().findFirst().ifPresent(this::refresh);
+        round.forEach(Runnable::run);
+    }
+}

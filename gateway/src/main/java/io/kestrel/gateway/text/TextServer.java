@@ -1,0 +1,108 @@
+package io.kestrel.gateway.text;
+
+import io.kestrel.gateway.session.Sessions;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.platform.real.Tls;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One port of a text protocol, served on one of a gateway's loops. It needs TLS unless it is on loopback. */
+public final class TextServer {
+    /** A connection with this much unread is not read either. Reports are held back well before. */
+    static final WriteBufferWaterMark UNREAD_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+    private static final int MAX_CONNECTIONS = 4_096;
+
+    private final EventLoop loop;
+    private final Keys keys;
+    private final Sessions sessions;
+    private final ArrayDeque<TextConnection<?>> due = new ArrayDeque<>();
+    private int connections;
+
+    /** Call it on the loop, after the {@link io.kestrel.gateway.Gateway} has added its duty cycle. */
+    public TextServer(EventLoop loop, Keys keys, Sessions sessions) {
+        this.loop = loop;
+        this.keys = keys;
+        this.sessions = sessions;
+        loop.add(nowNs -> serveDue());
+    }
+
+    /** {@code protocol} adds a new connection's codecs, and last its {@link TextConnection}. */
+    public void listen(Address address, Tls tls, Consumer<ChannelPipeline> protocol) {
+        SslContext encryption = tls.serverContext(address);
+        // On the loop's own thread the binding is over when this returns.
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop.netty())
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD_BYTES)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        admit(channel, encryption, protocol);
+                    }
+                })
+                .bind(address.host(), address.port());
+        var unused = bound.addListener(result -> loop.guard(() -> {
+            if (!result.isSuccess()) {
+                String message =
+                        "cannot listen on " + address + ": " + result.cause().getMessage();
+                throw new UncheckedIOException(message, new IOException(message));
+            }
+        }));
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    public Sessions sessions() {
+        return sessions;
+    }
+
+    void serveSoon(TextConnection<?> connection) {
+        due.add(connection);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void admit(Channel channel, @Nullable SslContext encryption, Consumer<ChannelPipeline> protocol) {
+        if (connections >= MAX_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        connections++;
+        channel.closeFuture().addListener(closed -> connections--);
+        if (encryption != null) {
+            channel.pipeline().addLast(encryption.newHandler(channel.alloc()));
+        }
+        loop.guard(() -> protocol.accept(channel.pipeline()));
+    }
+
+    /** Reports that there is more whenever it has done something, so that the sessions send it without a wait. */
+    private boolean serveDue() {
+        int count = due.size();
+        for (int i = 0; i < count; i++) {
+            due.remove().serve();
+        }
+        return count > 0;
+    }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.websocket;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Builds one JSON object. */
+final class JsonMessage {
+    private final StringBuilder text = new StringBuilder(256).append('{');
+
+    JsonMessage(String type) {
+        put("type", type);
+    }
+
+    JsonMessage put(String name, String value) {
+        JsonStringEncoder.getInstance().quoteAsString(value, name(name).append('"'));
+        text.append('"');
+        return this;
+    }
+
+    /** A constant's name, in lower case. */
+    JsonMessage put(String name, Enum<?> value) {
+        return put(name, value.name().toLowerCase(Locale.ROOT));
+    }
+
+    JsonMessage put(String name, long value) {
+        name(name).append(value);
+        return this;
+    }
+
+    JsonMessage put(String name, boolean value) {
+        name(name).append(value);
+        return this;
+    }
+
+    /** An array with an object for each item, whose fields {@code fields} puts into this message. */
+    <T> JsonMessage put(String name, List<T> items, Consumer<T> fields) {
+        name(name).append('[');
+        for (int i = 0; i < items.size(); i++) {
+            text.append(i == 0 ? "{" : ",{");
+            fields.accept(items.get(i));
+            text.append('}');
+        }
+        text.append(']');
+        return this;
+    }
+
+    @Override
+    public String toString() {
+        return text + "}";
+    }
+
+    private StringBuilder name(String name) {
+        return text.append(text.charAt(text.length() - 1) == '{' ? "\"" : ",\"")
+                .append(name)
+                .append("\":");
+    }
+}

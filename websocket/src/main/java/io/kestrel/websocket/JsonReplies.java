@@ -1,0 +1,108 @@
+package io.kestrel.websocket;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.gateway.session.Listings;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes what a trader is told. */
+record JsonReplies(Listings listings) {
+    JsonMessage report(Report report, long streamId) {
+        JsonMessage json = new JsonMessage(report.kind.name().toLowerCase(Locale.ROOT));
+        if (report.kind.isNumbered()) {
+            json.put("report", report.number).put("stream_id", streamId);
+        }
+        json.put("request", report.request);
+        return switch (report.kind) {
+            case ACCEPTED -> json.put("group", report.group).put("sequence", report.sequence);
+            case REFUSED -> json.put("outcome", report.outcome);
+            case FILL ->
+                execution(json, report)
+                        .put("fill_price", listings.of(report.instrument).price(report.price))
+                        .put("maker", report.maker);
+            case CANCELLED, REDUCED -> execution(json, report).put("cause", report.cause);
+            case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
+            case RESENT ->
+                json.put("outcome", report.outcome).put("group", report.group).put("sequence", report.sequence);
+            case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);
+            case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED ->
+                throw new IllegalStateException("a trader was sent " + report);
+        };
+    }
+
+    JsonMessage snapshot(TraderMessage.Snapshot part) {
+        JsonMessage json = new JsonMessage("snapshot")
+                .put("last_request", part.lastRequest())
+                .put("last_report", part.lastReport())
+                .put("stream_id", part.streamId());
+        return balances(orders(json, part.orders()), part.balances()).put("more", part.more());
+    }
+
+    JsonMessage reply(OmsReply reply) {
+        if (reply instanceof OmsReply.Instruments page) {
+            JsonMessage json = new JsonMessage("instruments");
+            return json.put(
+                            "instruments",
+                            page.listings(),
+                            listing -> json.put("id", listing.instrument().id())
+                                    .put("symbol", listing.instrument().symbol())
+                                    .put("tick", listing.instrument().tick())
+                                    .put("lot", listing.instrument().lot())
+                                    .put("state", listing.state()))
+                    .put("more", page.more());
+        } else if (reply instanceof OmsReply.Balances page) {
+            return balances(new JsonMessage("balances"), page.balances()).put("more", page.more());
+        } else if (reply instanceof OmsReply.OpenOrders page) {
+            return orders(new JsonMessage("orders").put("last_report", page.lastReport()), page.orders())
+                    .put("more", page.more());
+        } else if (reply instanceof OmsReply.OrderState state) {
+            JsonMessage json = new JsonMessage("order").put("stage", state.stage());
+            return orders(
+                    state.stage() == OmsReply.Stage.REFUSED ? json.put("outcome", state.outcome()) : json,
+                    state.order());
+        }
+        return new JsonMessage("failed").put("detail", ((OmsReply.Failed) reply).cause());
+    }
+
+    private JsonMessage execution(JsonMessage json, Report report) {
+        order(
+                json,
+                new OmsReply.Order(
+                        report.request,
+                        report.instrument,
+                        report.buy,
+                        report.orderPrice,
+                        report.open,
+                        report.filled,
+                        report.improvement));
+        return json.put("quantity", listings.of(report.instrument).quantity(report.quantity));
+    }
+
+    private JsonMessage orders(JsonMessage json, List<OmsReply.Order> orders) {
+        return json.put("orders", orders, order -> order(json.put("request", order.request()), order));
+    }
+
+    private void order(JsonMessage json, OmsReply.Order order) {
+        Listed listed = listings.of(order.instrument());
+        var cost = Listed.cost(order.buy(), order.price(), order.filled(), order.improvement());
+        json.put("symbol", listed.symbol())
+                .put("side", order.buy() ? "buy" : "sell")
+                .put("price", listed.price(order.price()))
+                .put("open", listed.quantity(order.open()))
+                .put("filled", listed.quantity(order.filled()))
+                .put("average_price", listed.averagePrice(cost, order.filled()));
+    }
+
+    /** In the engine's whole units: the worth of a unit of asset 0 depends on the instrument that it is spent on. */
+    private static JsonMessage balances(JsonMessage json, List<OmsReply.Balance> balances) {
+        return json.put(
+                "balances",
+                balances,
+                balance -> json.put("asset", balance.asset())
+                        .put("available", Long.toString(balance.available()))
+                        .put("frozen", Long.toString(balance.frozen())));
+    }
+}

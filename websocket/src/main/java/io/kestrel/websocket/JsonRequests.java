@@ -1,0 +1,91 @@
+package io.kestrel.websocket;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.gateway.session.Listings;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TraderMessage;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a trader sends. */
+final class JsonRequests {
+    private static final List<String> TIFS = List.of("gtc", "ioc", "fok", "post");
+
+    private static final List<TimeInForce> TIF_VALUES = List.of(TimeInForce.values());
+    private static final List<String> SIDES = List.of("buy", "sell");
+    private static final long MAX_CLIENT = (1L << (Long.SIZE - Submission.ATTEMPT_BITS)) - 1;
+    private static final long MAX_ATTEMPT = (1L << Submission.ATTEMPT_BITS) - 1;
+    private static final int DEFAULT_HEARTBEAT_MS = 5_000;
+
+    private JsonRequests() {}
+
+    static TraderMessage.Logon logon(Fields fields, RandomGenerator random) {
+        boolean named = fields.has("client");
+        long client = fields.number("client", 0, MAX_CLIENT, random.nextLong(MAX_CLIENT));
+        long attempt = named ? fields.number("attempt", 1, MAX_ATTEMPT) : 1;
+        boolean resume = fields.has("last_report");
+        return new TraderMessage.Logon(
+                TraderMessage.VERSION,
+                TraderMessage.Logon.token(client, attempt),
+                fields.flag("take_over", true),
+                resume,
+                fields.number("last_report", 0, Long.MAX_VALUE, 0),
+                fields.number("stream_id", 0, Long.MAX_VALUE, 0),
+                fields.flag("cancel_on_disconnect", false),
+                (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS));
+    }
+
+    /**
+     * An unknown symbol, or a price or quantity off its grid, becomes zero. Order management then refuses the request
+     * and uses up its number, so the requests that are already on their way behind it still follow on.
+     */
+    static Request request(Action action, Fields fields, int account, Listings listings) {
+        Listed listed = listings.of(fields.text("symbol"));
+        Request request = new Request();
+        request.account = account;
+        request.action = action;
+        request.number = fields.number("request", 1, Long.MAX_VALUE);
+        request.instrument = listed.id();
+        if (request.entersOrder()) {
+            request.buy = fields.choice("side", SIDES) == 0;
+            request.tif = fields.has("tif") ? TIF_VALUES.get(fields.choice("tif", TIFS)) : TimeInForce.GTC;
+            request.price = listed.ticks(fields.text("price"));
+        }
+        if (request.entersOrder() || action == Action.REDUCE) {
+            request.quantity = listed.lots(fields.text("quantity"));
+        }
+        if (request.hasTarget()) {
+            request.target = fields.number("target", 1, Long.MAX_VALUE);
+        }
+        return request;
+    }
+
+    static @Nullable Action actionOf(String type) {
+        return switch (type) {
+            case "new" -> Action.NEW;
+            case "cancel" -> Action.CANCEL;
+            case "reduce" -> Action.REDUCE;
+            case "replace" -> Action.REPLACE;
+            case "cancel_all" -> Action.CANCEL_ALL;
+            default -> null;
+        };
+    }
+
+    static OmsCall.Query query(String type, Fields fields, int account) {
+        return switch (type) {
+            case "get_instruments" -> new OmsCall.GetInstruments((int) fields.number("after", 0, Instrument.MAX_ID, 0));
+            case "get_balances" ->
+                new OmsCall.GetBalances(account, (int) fields.number("after", -1, Instrument.MAX_ID, -1), account);
+            case "get_orders" -> new OmsCall.GetOpenOrders(account, fields.number("after", 0, Long.MAX_VALUE, 0));
+            case "get_order" -> new OmsCall.GetOrder(account, fields.number("request", 1, Long.MAX_VALUE));
+            default -> throw new MalformedException("there is no type of message \"" + type + "\" after a logon");
+        };
+    }
+}

@@ -1,0 +1,37 @@
+package io.kestrel.websocket;
+
+import io.kestrel.gateway.text.TextServer;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.real.Tls;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+
+/** Serves traders in JSON over WebSocket. */
+public final class WebSocketServer {
+    private static final int MAX_MESSAGE_BYTES = 4 << 10;
+
+    private static final WebSocketServerProtocolConfig PROTOCOL = WebSocketServerProtocolConfig.newBuilder()
+            .websocketPath("/")
+            .checkStartsWith(true)
+            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+            .build();
+
+    private WebSocketServer() {}
+
+    /** Call it on the server's loop. */
+    public static void listen(TextServer server, Address address, Tls tls) {
+        server.listen(
+                address,
+                tls,
+                pipeline -> pipeline.addLast(
+                        new HttpServerCodec(),
+                        new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                        new WebSocketServerProtocolHandler(PROTOCOL),
+                        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                        new Fields.Decoder(),
+                        new WebSocketConnection(server, pipeline.channel())));
+    }
+}

@@ -1,0 +1,5 @@
+/** Order entry in JSON over WebSocket. */
+@NullMarked
+package io.kestrel.websocket;
+
+import org.jspecify.annotations.NullMarked;
