@@ -14,7 +14,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ import org.agrona.DirectBuffer;
  * <p>Arguments: resting orders, timed requests, requests a batch. {@code oms/bench} runs it.
  */
 final class OmsBenchmark {
+    /** How many requests are on their way to matching and back, and as many again to the bus: 3 ms of peak load. */
+    private static final int IN_FLIGHT = 10_000;
+
+    private final Deque<Block> receiptBlocks = new ArrayDeque<>();
+    private final Deque<Block> resultBlocks = new ArrayDeque<>();
     private final Map<String, TestStream> streams = new HashMap<>();
     private final OmsMachine oms = new OmsMachine(1, TestOms.outboxes(streams));
     private final MatchingMachine matcher = new MatchingMachine(1, TestOms.outboxes(streams));
@@ -89,7 +96,7 @@ final class OmsBenchmark {
             for (int at = 0; at < batchSize; at++) {
                 Submission.request(batch, 1, source.get());
             }
-            roundTrip();
+            roundTrip(IN_FLIGHT / batchSize);
         }
         double count = (double) (stream("orders-1-1").lastId() - firstOrder);
         if (count < requests) {
@@ -109,14 +116,20 @@ final class OmsBenchmark {
                 count * 1e3 / (submitNs + receiptNs + resultNs));
     }
 
-    private void roundTrip() {
+    private void roundTrip(int lagBatches) {
         submitNs += time(() -> oms.onSubmit(batch.view(), 0));
         matcher.onBlock("orders-1-1", stream("orders-1-1").all(), 0);
-        Block receiptBlock = stream("receipts-1").all();
-        Block resultBlock = stream("results-1").all();
-        receiptNs += time(() -> oms.onBlock("receipts-1", receiptBlock, 0));
-        resultNs += time(() -> oms.onBlock("results-1", resultBlock, 0));
-        results += resultBlock.count();
+        receiptBlocks.add(stream("receipts-1").all().copy());
+        resultBlocks.add(stream("results-1").all().copy());
+        if (receiptBlocks.size() > lagBatches) {
+            Block block = receiptBlocks.remove();
+            receiptNs += time(() -> oms.onBlock("receipts-1", block, 0));
+        }
+        if (resultBlocks.size() > 2 * lagBatches) {
+            Block block = resultBlocks.remove();
+            resultNs += time(() -> oms.onBlock("results-1", block, 0));
+            results += block.count();
+        }
         reportBytes += stream("reports-1").all().messages().capacity();
     }
 
