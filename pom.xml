@@ -22,6 +22,7 @@
     <module>gateway</module>
     <module>websocket</module>
     <module>ledger</module>
+    <module>kafka</module>
     <module>operations</module>
     <module>lab</module>
     <module>simulator</module>

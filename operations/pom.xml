@@ -8,5 +8,6 @@
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-config</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-node</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-kafka</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

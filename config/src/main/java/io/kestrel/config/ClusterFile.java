@@ -54,13 +54,17 @@ public final class ClusterFile {
         if (!Streams.isValidName(id)) {
             throw top.error("id", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
         }
+        String kafka = top.text("kafka", "");
+        Tuning usual = Tuning.defaultFor(kafka);
         ClusterConfig config = new ClusterConfig(
                 id,
                 top.number("generation", 1, Long.MAX_VALUE, 1),
                 (int) top.number("instruments", 0, MAX_INSTRUMENTS, 0),
                 (int) top.number("accounts", 0, MAX_ACCOUNTS, 0),
-                top.text("kafka", ""),
-                top.section("tuning").map(TuningTable::read).orElse(Tuning.DEFAULT),
+                kafka,
+                top.section("tuning")
+                        .map(table -> TuningTable.read(table, usual))
+                        .orElse(usual),
                 readNodes(top.sections("node"), path));
         checkGroups(config, top);
         return config;

@@ -24,14 +24,26 @@ public record Tuning(
     public static final Tuning DEFAULT =
             new Tuning(100, 16 << 20, 128L << 20, 1 << 20, 16L << 20, 5_000, 10L << 30, 1L << 30);
 
+    /** Kafka acknowledges without syncing, so a power cut can cost it a minute of what consumers have already read. */
+    private static final long KAFKA_TRIM_MARGIN_MS = 120_000;
+
+    /** The defaults for the built-in bus, or for Kafka if its bootstrap servers are given. */
+    public static Tuning defaultFor(String kafka) {
+        return kafka.isEmpty() ? DEFAULT : DEFAULT.with(DEFAULT.electionTimeoutMs, KAFKA_TRIM_MARGIN_MS);
+    }
+
     public Tuning withElectionTimeoutMs(long timeoutMs) {
+        return with(timeoutMs, trimMarginMs);
+    }
+
+    private Tuning with(long timeoutMs, long marginMs) {
         return new Tuning(
                 timeoutMs,
                 logSegmentBytes,
                 snapshotEveryBytes,
                 streamSegmentBytes,
                 ringBytes,
-                trimMarginMs,
+                marginMs,
                 streamBudgetBytes,
                 reportRetentionBytes);
     }

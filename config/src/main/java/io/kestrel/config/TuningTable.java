@@ -10,7 +10,7 @@ final class TuningTable {
 
     private TuningTable() {}
 
-    static Tuning read(Section section) {
+    static Tuning read(Section section, Tuning usual) {
         section.allowing(
                 "election_timeout_ms",
                 "log_segment_bytes",
@@ -20,7 +20,6 @@ final class TuningTable {
                 "trim_margin_ms",
                 "stream_budget_bytes",
                 "report_retention_bytes");
-        Tuning usual = Tuning.DEFAULT;
         return new Tuning(
                 section.number("election_timeout_ms", 20, 60_000, usual.electionTimeoutMs()),
                 (int) section.number("log_segment_bytes", 2048 * KIB, GIB, usual.logSegmentBytes()),

@@ -6,6 +6,8 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.kafka.KafkaSettings;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster implements AutoCloseable {
     private static final Identity OPERATOR = new Identity(Scope.ADMIN, "operator", 1);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(30);
 
     private final Path file;
     private final ClusterConfig config;
@@ -113,7 +116,21 @@ public final class Cluster implements AutoCloseable {
 
     /** The bus that the file names, reached with some other key. The caller closes it. */
     public Bus busOver(Connections through) {
-        return through.bus(stream -> config.members(config.busOf(stream)));
+        return config.kafka().isEmpty()
+                ? through.bus(stream -> config.members(config.busOf(stream)))
+                : new KafkaBus(kafka(), config.publishedStreams());
+    }
+
+    /** How to reach the Kafka that the file names. Its client settings may hold passwords, so they are secrets. */
+    public KafkaSettings kafka() {
+        return KafkaSettings.read(config.kafka(), config.id(), secrets.folder().resolve("kafka.properties"));
+    }
+
+    /** With Kafka, creates missing topics and refuses unsafe settings. */
+    void prepareBus() {
+        if (!config.kafka().isEmpty() && bus() instanceof KafkaBus topics) {
+            topics.prepare(KAFKA_TIMEOUT);
+        }
     }
 
     public NodeClient node(String name) {

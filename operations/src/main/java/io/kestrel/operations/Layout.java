@@ -121,7 +121,7 @@ public final class Layout {
         double coresPerReplica =
                 (double) host.cores() * hosts.size() / (replicaGroups().size() * replicas);
         long slack = hosts.size() > 1 || coresPerReplica >= 1.5 ? 1 : coresPerReplica >= 0.75 ? 4 : 10;
-        return Tuning.DEFAULT.withElectionTimeoutMs(slack * Tuning.DEFAULT.electionTimeoutMs());
+        return Tuning.defaultFor(kafka).withElectionTimeoutMs(slack * Tuning.DEFAULT.electionTimeoutMs());
     }
 
     /** A cluster with a new ID whose data folders are under {@code home}. */

@@ -26,6 +26,7 @@ public final class Setup {
     }
 
     public static void registerConsumers(Cluster cluster) {
+        cluster.prepareBus();
         consumers(cluster.config()).forEach(consumer -> cluster.bus().call(consumer, TIMEOUT));
     }
 

@@ -30,6 +30,7 @@ final class Startup {
                 started.add(process);
             }
         }
+        cluster.prepareBus();
         for (NodeProcess process : started) {
             process.start();
         }

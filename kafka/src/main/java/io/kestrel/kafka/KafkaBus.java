@@ -1,0 +1,198 @@
+package io.kestrel.kafka;
+
+import io.kestrel.client.Bus;
+import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.StreamReader;
+import io.kestrel.client.Waiting;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Streams;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/** The published streams on Kafka, for consumers and tools. */
+public final class KafkaBus implements Bus {
+    private static final long RETRY_NS = 50_000_000;
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private final Brokers brokers;
+    private final List<String> streams;
+    private final Map<String, Landmarks> landmarks = new HashMap<>();
+    private final Set<Following> readers = ConcurrentHashMap.newKeySet();
+    private final Probe probe;
+    private final Consumers consumers;
+
+    /** Kafka's calls have timeouts of their own, so they run here while the caller waits no longer than it wants. */
+    private final ExecutorService calls = Executors.newSingleThreadExecutor(work -> Brokers.daemon("calls", work));
+
+    public KafkaBus(KafkaSettings settings, List<String> streams) {
+        this.brokers = new Brokers(settings);
+        this.streams = List.copyOf(streams);
+        this.probe = new Probe(brokers);
+        this.consumers = new Consumers(brokers, probe);
+        streams.forEach(stream -> landmarks.put(stream, new Landmarks()));
+    }
+
+    /** Creates the topics that are missing, and refuses brokers and topics whose settings would break a promise. */
+    public void prepare(Duration timeout) {
+        retry(timeout, () -> {
+            new Topics(brokers).prepare(streams);
+            return true;
+        });
+    }
+
+    @Override
+    public StreamReader read(String stream, Chain from) {
+        var reader = new TopicReader(brokers, stream, landmarksOf(stream));
+        reader.moveTo(from);
+        var following = new Following(reader);
+        readers.add(following);
+        return following;
+    }
+
+    @Override
+    public BusCall.Cursors call(BusCall call, Duration timeout) {
+        String stream = call.stream();
+        Landmarks known = landmarksOf(stream);
+        return retry(timeout, () -> {
+            if (call instanceof BusCall.Register register) {
+                consumers.register(stream, validName(register.consumer()));
+            } else if (call instanceof BusCall.Retire retire) {
+                consumers.retire(stream, validName(retire.consumer()));
+            } else if (call instanceof BusCall.Commit commit) {
+                return commit(commit, known);
+            }
+            return consumers.describe(stream);
+        });
+    }
+
+    @Override
+    public void close() {
+        readers.forEach(Following::close);
+        if (!calls.isShutdown()) {
+            calls.execute(probe::close);
+            calls.shutdown();
+        }
+        brokers.close();
+    }
+
+    private BusCall.Cursors commit(BusCall.Commit commit, Landmarks known) {
+        BusCall.Cursors before = consumers.describe(commit.stream());
+        List<BusCall.Cursor> cursors = new ArrayList<>(before.consumers());
+        int index = cursors.stream().map(BusCall.Cursor::consumer).toList().indexOf(commit.consumer());
+        if (index < 0) {
+            throw new KestrelException(commit.consumer() + " is not a registered consumer of " + commit.stream());
+        }
+        if (commit.id() > before.tail().id()) {
+            throw new KestrelException("cannot commit ID " + commit.id() + " of " + commit.stream() + ", which ends at "
+                    + before.tail().id());
+        }
+        if (commit.id() > cursors.get(index).id()) {
+            Consumers.commit(brokers, commit.stream(), commit.consumer(), commit.id(), known.offsetAfter(commit.id()));
+            cursors.set(index, new BusCall.Cursor(commit.consumer(), commit.id()));
+        }
+        return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors);
+    }
+
+    private <T> T retry(Duration timeout, Supplier<T> attempt) {
+        var result = new CompletableFuture<T>();
+        var lastCause = new AtomicReference<>(brokers.settings().toString());
+        if (calls.isShutdown()) {
+            throw new KestrelException("the bus is closed");
+        }
+        calls.execute(() -> {
+            while (!result.isDone()) {
+                try {
+                    result.complete(attempt.get());
+                } catch (RetriableException | InvalidOffsetException e) {
+                    lastCause.set(brokers.explain(e));
+                    LockSupport.parkNanos(RETRY_NS);
+                } catch (RuntimeException e) {
+                    result.completeExceptionally(new KestrelException(brokers.explain(e), e));
+                }
+            }
+        });
+        CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(() -> result.completeExceptionally(
+                        new KestrelException("no answer in " + timeout.toMillis() + " ms from " + lastCause.get())));
+        return Waiting.forResult(result);
+    }
+
+    private Landmarks landmarksOf(String stream) {
+        Landmarks known = landmarks.get(stream);
+        if (known == null) {
+            throw new KestrelException("Kafka carries " + String.join(", ", streams) + ", not " + stream);
+        }
+        return known;
+    }
+
+    private static String validName(String consumer) {
+        if (!Streams.isValidName(consumer)) {
+            throw new KestrelException(
+                    "a consumer's name is 1 to 64 lower-case letters, digits, dashes and underscores");
+        }
+        return consumer;
+    }
+
+    private final class Following implements StreamReader {
+        private final TopicReader reader;
+        private volatile @Nullable KestrelException failure;
+
+        Following(TopicReader reader) {
+            this.reader = reader;
+        }
+
+        @Override
+        public synchronized @Nullable Block poll(Duration wait) {
+            long endNs = System.nanoTime() + wait.toNanos();
+            Block block;
+            do {
+                KestrelException ended = failure;
+                if (ended != null) {
+                    throw ended;
+                }
+                // Kafka's timer counts whole milliseconds, and would spin through a fraction of one.
+                long leftMs = (Math.max(0, endNs - System.nanoTime()) + 999_999) / 1_000_000;
+                block = pollOnce(Duration.ofMillis(Math.min(leftMs, POLL.toMillis())));
+            } while (block == null && (failure != null || endNs - System.nanoTime() > 0));
+            return block;
+        }
+
+        @Override
+        public void close() {
+            failure = new KestrelException("the reader is closed");
+            readers.remove(this);
+            synchronized (this) {
+                reader.close();
+            }
+        }
+
+        private @Nullable Block pollOnce(Duration wait) {
+            try {
+                return reader.poll(wait);
+            } catch (KestrelException e) {
+                failure = e;
+            } catch (KafkaException e) {
+                failure = new KestrelException(brokers.explain(e), e);
+            }
+            return null;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.kestrel.kafka;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.stream.Receiver;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes a stream to its topic. The loop's side only queues; {@link TopicWriter} has the protocol. */
+final class KafkaReceiver implements Receiver {
+    private static final long STAND_BY_MS = 10_000;
+    private static final long SESSION_GAP_MS = 50;
+
+    /** Each step has its own timeout and reports its own cause. This only backs them up. */
+    private static final long TIMEOUT_NS = 5 * KafkaSettings.STEP.toNanos();
+
+    private final Brokers brokers;
+    private final Executor loop;
+    private final TopicWriter writer;
+    private final TopicKeeper keeper;
+    private final BlockingQueue<Publication> waiting = new ArrayBlockingQueue<>(1);
+    private volatile @Nullable Publication current;
+    private long standByMs;
+
+    KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
+        this.brokers = brokers;
+        this.loop = loop;
+        this.writer = new TopicWriter(brokers, stream);
+        this.keeper = new TopicKeeper(brokers, stream);
+        background.start("publish-" + stream, this::publishNext, writer::close);
+        background.start("trim-" + stream, this::trim, keeper::close);
+    }
+
+    @Override
+    public void fence(Epoch epoch, Session session) {
+        release();
+        Publication next = new Publication(epoch, session, loop);
+        current = next;
+        waiting.add(next);
+    }
+
+    @Override
+    public void append(Block block) {
+        Publication session = current;
+        if (session != null) {
+            session.append(block);
+        }
+    }
+
+    @Override
+    public void release() {
+        Publication session = current;
+        if (session != null) {
+            session.abandon();
+        }
+        current = null;
+        waiting.clear();
+    }
+
+    @Override
+    public void poll(long nowNs) {}
+
+    @Override
+    public long timeoutNs() {
+        return TIMEOUT_NS;
+    }
+
+    private void publishNext() throws InterruptedException {
+        Publication session = waiting.poll(standByMs, TimeUnit.MILLISECONDS);
+        if (session == null) {
+            standByMs = SESSION_GAP_MS;
+            writer.standBy();
+            standByMs = STAND_BY_MS;
+            return;
+        }
+        try {
+            writer.publish(session);
+        } catch (KafkaException | KestrelException e) {
+            if (!session.isPublishing()) {
+                Thread.sleep(SESSION_GAP_MS);
+            }
+            session.fail(brokers.explain(e));
+        }
+        standByMs = 1_000;
+    }
+
+    private void trim() throws InterruptedException {
+        Thread.sleep(TopicKeeper.ROUND_MS);
+        Publication session = current;
+        if (session != null && session.isPublishing()) {
+            try {
+                keeper.round(session);
+            } catch (KestrelException e) {
+                session.fail(brokers.explain(e));
+            }
+        }
+    }
+}

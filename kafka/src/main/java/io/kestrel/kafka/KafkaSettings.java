@@ -1,0 +1,131 @@
+package io.kestrel.kafka;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Where Kafka is, what a cluster's topics and groups are called, and how its clients are configured.
+ *
+ * @param client the operator's settings for every Kafka client, such as those for TLS and SASL
+ * @param keepMs how long Kafka keeps a message even if every named consumer has committed it
+ */
+public record KafkaSettings(String bootstrap, String cluster, Map<String, String> client, long keepMs) {
+    public static final long DEFAULT_KEEP_MS = Duration.ofDays(1).toMillis();
+
+    /** The longest that one step waits for Kafka before it is abandoned and started afresh. */
+    static final Duration STEP = Duration.ofSeconds(3);
+
+    private static final String KEEP = "kestrel.keep.ms";
+    private static final List<String> ALLOWED_PREFIXES =
+            List.of("security.", "ssl.", "sasl.", "client.rack", "client.dns.lookup", "compression.");
+
+    public KafkaSettings {
+        for (String name : client.keySet()) {
+            if (ALLOWED_PREFIXES.stream().noneMatch(name::startsWith)) {
+                throw new IllegalArgumentException("the Kafka setting " + name + " cannot be changed; only " + KEEP
+                        + " and those that start with " + String.join(", ", ALLOWED_PREFIXES) + " can");
+            }
+        }
+        if (keepMs < 0) {
+            throw new IllegalArgumentException(KEEP + " cannot be negative");
+        }
+    }
+
+    /** With the settings in a Java properties file, if it exists. */
+    public static KafkaSettings read(String bootstrap, String cluster, Path file) {
+        Properties given = new Properties();
+        if (Files.exists(file)) {
+            try (var text = Files.newBufferedReader(file)) {
+                given.load(text);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + file, e);
+            }
+        }
+        Map<String, String> client = new TreeMap<>();
+        given.stringPropertyNames()
+                .forEach(name -> client.put(name, given.getProperty(name).strip()));
+        String keep = client.remove(KEEP);
+        if (keep != null && !keep.matches("[0-9]{1,18}")) {
+            throw new IllegalArgumentException(file + ": " + KEEP + " must be a number of milliseconds");
+        }
+        return new KafkaSettings(bootstrap, cluster, client, keep == null ? DEFAULT_KEEP_MS : Long.parseLong(keep));
+    }
+
+    /** Leaves out the client settings, which may hold passwords. */
+    @Override
+    public String toString() {
+        return "Kafka at " + bootstrap;
+    }
+
+    /** A stream's topic and transactional ID, or a consumer's group. */
+    String name(String streamOrConsumer) {
+        return "kestrel." + cluster + "." + streamOrConsumer;
+    }
+
+    TopicPartition partition(String stream) {
+        return new TopicPartition(name(stream), 0);
+    }
+
+    /** The compacted topic that names the consumers. */
+    TopicPartition registry() {
+        return partition("consumers");
+    }
+
+    Map<String, Object> forAdmin() {
+        Map<String, Object> settings = new HashMap<>(client);
+        settings.put("bootstrap.servers", bootstrap);
+        settings.put("request.timeout.ms", (int) STEP.toMillis() / 2);
+        settings.put("default.api.timeout.ms", (int) STEP.toMillis());
+        settings.put("socket.connection.setup.timeout.ms", 1_000);
+        settings.put("socket.connection.setup.timeout.max.ms", STEP.toMillis());
+        // The defaults, of 100 ms and up to a second, would be most of a failover.
+        settings.put("retry.backoff.ms", 5);
+        settings.put("retry.backoff.max.ms", 100);
+        settings.put("reconnect.backoff.ms", 10);
+        settings.put("reconnect.backoff.max.ms", 200);
+        settings.put("enable.metrics.push", false);
+        settings.put("metric.reporters", "");
+        return settings;
+    }
+
+    Map<String, Object> forProducer() {
+        Map<String, Object> settings = forAdmin();
+        settings.put("acks", "all");
+        settings.put("enable.idempotence", true);
+        settings.put("max.block.ms", STEP.toMillis());
+        settings.put("delivery.timeout.ms", (int) STEP.toMillis());
+        // Each transaction is flushed, so lingering only fills batches.
+        settings.put("linger.ms", 5);
+        settings.put("batch.size", 128 << 10);
+        return settings;
+    }
+
+    /** Every node and term uses the same transactional ID, since one of its own would fence nobody. */
+    Map<String, Object> forPublisher(String stream) {
+        Map<String, Object> settings = forProducer();
+        settings.put("transactional.id", name(stream));
+        settings.put("transaction.timeout.ms", 10_000);
+        return settings;
+    }
+
+    Map<String, Object> forConsumer(int fetchWaitMs, int fetchBytes) {
+        Map<String, Object> settings = forAdmin();
+        settings.put("isolation.level", "read_committed");
+        settings.put("auto.offset.reset", "none");
+        settings.put("allow.auto.create.topics", false);
+        settings.put("max.poll.records", TopicReader.BLOCK_MESSAGES);
+        settings.put("fetch.max.wait.ms", fetchWaitMs);
+        settings.put("max.partition.fetch.bytes", fetchBytes);
+        settings.put("receive.buffer.bytes", -1);
+        return settings;
+    }
+}

@@ -1,0 +1,118 @@
+package io.kestrel.kafka;
+
+import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.stream.Source;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a stream's topic for a group, and commits that group's position as a named consumer. */
+final class KafkaSource implements Source {
+    private static final Duration POLL = Duration.ofMillis(5);
+    private static final long COMMIT_MS = 200;
+
+    /** Kafka forgets an offset that has not been committed for some days. */
+    private static final long RECOMMIT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Reading(Position after, Sink sink, AtomicLong uncreditedBytes) {}
+
+    private final Brokers brokers;
+    private final String stream;
+    private final String consumer;
+    private final Executor loop;
+    private final Landmarks landmarks = new Landmarks();
+    private final TopicReader reader;
+    private final AtomicLong consumedId = new AtomicLong();
+    private volatile @Nullable Reading wanted;
+    private @Nullable Reading begun;
+    private boolean failed;
+    private long committedId;
+    private long committedNs;
+
+    KafkaSource(Brokers brokers, String stream, String consumer, Executor loop, Background background) {
+        this.brokers = brokers;
+        this.stream = stream;
+        this.consumer = consumer;
+        this.loop = loop;
+        this.reader = new TopicReader(brokers, stream, landmarks);
+        background.start("read-" + stream, this::readNext, reader::close);
+        background.start("commit-" + stream, this::commitLatest, () -> {});
+    }
+
+    @Override
+    public void readAfter(Position position, Sink sink) {
+        wanted = new Reading(position, sink, new AtomicLong());
+    }
+
+    @Override
+    public void credit(int bytes) {
+        Reading reading = wanted;
+        if (reading != null) {
+            reading.uncreditedBytes().addAndGet(-bytes);
+        }
+    }
+
+    @Override
+    public void commit(long id) {
+        consumedId.accumulateAndGet(id, Math::max);
+    }
+
+    @Override
+    public void release() {
+        wanted = null;
+    }
+
+    @Override
+    public void poll(long nowNs) {}
+
+    @SuppressWarnings("ReferenceEquality") // Each call of readAfter is a reading of its own.
+    private void readNext() throws InterruptedException {
+        Reading reading = wanted;
+        if (reading != null && reading != begun) {
+            begun = reading;
+            failed = false;
+            reader.moveTo(Chain.after(reading.after()));
+        }
+        if (reading == null || failed || reading.uncreditedBytes().get() > NodeMessage.Subscribe.WINDOW_BYTES) {
+            Thread.sleep(POLL.toMillis());
+            return;
+        }
+        try {
+            Block block = reader.poll(POLL);
+            if (block != null) {
+                reading.uncreditedBytes().addAndGet(block.messages().capacity());
+                tell(reading, sink -> sink.onBlock(block));
+            }
+        } catch (KestrelException e) {
+            failed = true;
+            tell(reading, sink -> sink.onFailure(brokers.explain(e)));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void tell(Reading reading, Consumer<Sink> callback) {
+        loop.execute(() -> {
+            if (wanted == reading) {
+                callback.accept(reading.sink());
+            }
+        });
+    }
+
+    private void commitLatest() throws InterruptedException {
+        Thread.sleep(COMMIT_MS);
+        long id = consumedId.get();
+        boolean due = id > committedId || (id > 0 && System.nanoTime() - committedNs > RECOMMIT_NS);
+        if (due && wanted != null) {
+            Consumers.commit(brokers, stream, consumer, id, landmarks.offsetAfter(id));
+            committedId = id;
+            committedNs = System.nanoTime();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.kestrel.kafka;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The offsets at which recently read blocks of a stream ended, so that a commit by ID can name an offset too. */
+final class Landmarks {
+    private static final int KEPT = 4096;
+
+    private final NavigableMap<Long, Long> offsetAfterId = new TreeMap<>();
+
+    synchronized void add(long id, long nextOffset) {
+        offsetAfterId.put(id, nextOffset);
+        if (offsetAfterId.size() > KEPT) {
+            offsetAfterId.pollFirstEntry();
+        }
+    }
+
+    /** An offset that is not past the message after {@code id}. */
+    synchronized long offsetAfter(long id) {
+        Map.Entry<Long, Long> known = offsetAfterId.floorEntry(id);
+        return known == null ? id : known.getValue() + id - known.getKey();
+    }
+}

@@ -1,0 +1,226 @@
+package io.kestrel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.Chain;
+import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.client.StreamReader;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.stream.Source;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaBusTest extends KafkaScenario {
+    @Test
+    void aReaderStartsAtAnyIdAlthoughMarkersShiftTheOffsets() {
+        Leader leader = leader(1);
+        for (long id = 1; id <= 30; id++) {
+            publish(leader, id);
+        }
+        publish(leader, 100_000);
+
+        assertTopicIsHistoryThrough(100_000);
+        for (long afterId : new long[] {0, 1, 17, 30, 54_321, 99_999}) {
+            try (StreamReader reader = bus.read(STREAM, Chain.after(HISTORY.at(afterId)))) {
+                readThrough(reader, afterId, 100_000);
+            }
+        }
+    }
+
+    @Test
+    void aReaderAheadOfTheTopicWaitsForIt() {
+        Leader leader = leader(1);
+        publish(leader, 10);
+        StreamReader reader = bus.read(STREAM, Chain.after(50_000));
+        assertThat(reader.poll(Duration.ofMillis(500))).isNull();
+
+        publish(leader, 60_000);
+
+        readThrough(reader, 50_000, 60_000);
+    }
+
+    @Test
+    void aReaderWithAnotherHistoryIsStopped() {
+        publish(leader(1), 100);
+        StreamReader reader = bus.read(STREAM, Chain.after(new History(8, 50).at(50)));
+
+        assertThatThrownBy(() -> reader.poll(TIMEOUT)).hasMessageContaining("differs from what was read before");
+    }
+
+    @Test
+    void theSlowestNamedConsumerHoldsTheTrimEvenBeforeItReports() {
+        Leader leader = leader(1);
+        bus.call(new BusCall.Register(STREAM, "fast"), TIMEOUT);
+        bus.call(new BusCall.Register(STREAM, "silent"), TIMEOUT);
+        publish(leader, 1_000);
+
+        bus.call(new BusCall.Commit(STREAM, "fast", 900), TIMEOUT);
+        assertThat(bus.call(new BusCall.Commit(STREAM, "fast", 5), TIMEOUT))
+                .isEqualTo(new BusCall.Cursors(
+                        "",
+                        Position.START,
+                        HISTORY.at(1_000),
+                        List.of(new BusCall.Cursor("fast", 900), new BusCall.Cursor("silent", 0))));
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers)) {
+            assertThat(new Consumers(brokers, probe).consumedId(STREAM)).isZero();
+        }
+
+        bus.call(new BusCall.Commit(STREAM, "silent", 400), TIMEOUT);
+        await(() -> leader.askConsumedId() == 400, () -> "400 consumed");
+        bus.call(new BusCall.Retire(STREAM, "silent"), TIMEOUT);
+        await(() -> leader.askConsumedId() == 900, () -> "900 consumed");
+    }
+
+    @Test
+    void aStockConsumersCommittedOffsetCountsAsItsPosition() {
+        Leader leader = leader(1);
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        for (long id = 100; id <= 500; id += 100) {
+            publish(leader, id);
+        }
+        try (var stock = StockConsumer.open(
+                kafka.bootstrap(), Map.of("group.id", settings.name("risk"), "max.poll.records", 1))) {
+            stock.subscribe(List.of(topic));
+            for (int read = 0; read < 345; ) {
+                read += stock.poll(TIMEOUT).count();
+            }
+            stock.commitSync();
+        }
+
+        await(() -> leader.askConsumedId() == 345, () -> "345 consumed, not " + leader.consumedId);
+    }
+
+    @Test
+    void kafkaKeepsTheLastMessageAndReadingDeletedOnesFailsExplicitly() {
+        Leader leader = leader(1);
+        publish(leader, 1_000);
+        bus.call(new BusCall.Register(STREAM, "only"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "only", 1_000), TIMEOUT);
+        await(() -> bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id() == 999, () -> "deletion");
+
+        StreamReader reader = bus.read(STREAM, Chain.after(500));
+        assertThatThrownBy(() -> reader.poll(TIMEOUT))
+                .isInstanceOf(RangeUnavailableException.class)
+                .hasMessageContaining("trimmed")
+                .hasMessageContaining("IDs 1000 to 1000");
+        leader.close();
+        Leader next = leader(2);
+        publish(next, 1_001);
+        assertThat(next.fencedAt).containsOnly(1_000L);
+    }
+
+    @Test
+    void aSourceStopsAtItsWindowAndCommitsItsPosition() {
+        History longer = new History(9, 300_000);
+        try (Leader leader = new Leader(settings, STREAM, longer, 1, 1).fence()) {
+            bus.call(new BusCall.Register(STREAM, "oms-1"), TIMEOUT);
+            publish(leader, 300_000);
+            Source source = leader.endpoints.source(STREAM, "oms-1");
+            List<Block> blocks = new CopyOnWriteArrayList<>();
+            AtomicLong bytes = new AtomicLong();
+            leader.loop.execute(() -> source.readAfter(longer.at(10), new Source.Sink() {
+                @Override
+                public void onBlock(Block block) {
+                    blocks.add(block);
+                    bytes.addAndGet(block.messages().capacity());
+                }
+
+                @Override
+                public void onFailure(String cause) {
+                    leader.failures.add(cause);
+                }
+            }));
+            await(() -> bytes.get() > NodeMessage.Subscribe.WINDOW_BYTES, () -> "a full window");
+            leader.loop.execute(() -> source.commit(5_000));
+            await(() -> leader.askConsumedId() == 5_000, () -> "the commit");
+            assertThat(bytes.get()).isLessThan(NodeMessage.Subscribe.WINDOW_BYTES + (100 << 10));
+
+            leader.loop.execute(() -> source.credit(Integer.MAX_VALUE));
+            await(() -> blocks.get(blocks.size() - 1).last().id() == 300_000, () -> "the rest");
+            assertThat(blocks.stream().mapToLong(Block::count).sum()).isEqualTo(299_990);
+            assertThat(blocks).allMatch(Block::isIntact);
+        }
+    }
+
+    @Test
+    void badCallsAreRefusedWithTheirCause() {
+        publish(leader(1), 10);
+        bus.call(new BusCall.Register(STREAM, "known"), TIMEOUT);
+
+        assertThatThrownBy(() -> bus.call(new BusCall.Commit(STREAM, "stranger", 1), TIMEOUT))
+                .hasMessageContaining("not a registered consumer");
+        assertThatThrownBy(() -> bus.call(new BusCall.Commit(STREAM, "known", 11), TIMEOUT))
+                .hasMessageContaining("ends at 10");
+        assertThatThrownBy(() -> bus.call(new BusCall.Register(STREAM, "a/b"), TIMEOUT))
+                .hasMessageContaining("a consumer's name");
+        assertThatThrownBy(() -> bus.call(new BusCall.Describe("orders-1-1"), TIMEOUT))
+                .hasMessageContaining("not orders-1-1");
+        assertThatThrownBy(() -> new KafkaSettings("", "", Map.of("acks", "1"), 0))
+                .hasMessageContaining("acks cannot be changed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention.ms,604800000",
+        "retention.bytes,1000000",
+        "cleanup.policy,compact",
+        "unclean.leader.election.enable,true",
+        "min.insync.replicas,1"
+    })
+    void aSettingThatCouldLoseMessagesIsRefused(String setting, String value) {
+        var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+        Brokers.await(admin.incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                .all());
+
+        assertPublishingIsRefused(setting + " is " + value);
+    }
+
+    @Test
+    void aSecondPartitionIsRefused() {
+        Brokers.await(admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2)))
+                .all());
+
+        assertPublishingIsRefused("2 partitions");
+    }
+
+    @Test
+    void anExistingTopicWithOneReplicaIsRefused() {
+        Brokers.await(admin.createTopics(List.of(new NewTopic(settings.name("results-1"), 1, (short) 1)))
+                .all());
+
+        try (var wider = new KafkaBus(settings, List.of("results-1"))) {
+            assertThatThrownBy(() -> wider.prepare(TIMEOUT)).hasMessageContaining("1 replicas, not 3");
+        }
+    }
+
+    @Test
+    void aPublisherDoesNotCreateAMissingTopic() {
+        try (Leader leader = new Leader(settings, "results-9", HISTORY, 1, 1).fence()) {
+            await(() -> leader.failures.stream().anyMatch(cause -> cause.contains("has no topic")), () -> "a refusal");
+        }
+
+        assertThat(Brokers.await(admin.listTopics().names())).doesNotContain(settings.name("results-9"));
+    }
+
+    private void assertPublishingIsRefused(String cause) {
+        Leader leader = leader(1);
+        await(() -> leader.failures.stream().anyMatch(failure -> failure.contains(cause)), leader.failures::toString);
+    }
+}

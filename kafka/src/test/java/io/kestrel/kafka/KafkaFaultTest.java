@@ -1,0 +1,211 @@
+package io.kestrel.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Chain;
+import io.kestrel.client.StreamReader;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Test;
+
+class KafkaFaultTest extends KafkaScenario {
+    @Test
+    void aWokenLeaderCannotFlushItsBacklog() {
+        Leader old = leader(1);
+        publish(old, 1_000);
+        old.hasQuorum = false;
+        Leader next = leader(2);
+        publish(next, 51_000);
+
+        old.produceThrough(51_000);
+
+        await(() -> !old.failures.isEmpty(), () -> "the old leader's refusal");
+        assertThat(old.failures.get(0)).containsAnyOf("ProducerFenced", "InvalidProducerEpoch");
+        assertThat(old.publishedId).isEqualTo(1_000);
+        publish(next, 52_000);
+        assertTopicIsHistoryThrough(52_000);
+    }
+
+    @Test
+    void aStaleLeaderThatOpensItsProducerLateOnlyCostsTheRealOneASession() {
+        Leader real = leader(2);
+        publish(real, 1_000);
+        Leader stale = node(1, 1);
+        stale.hasQuorum = false;
+        stale.produceThrough(50_000);
+
+        stale.fence();
+        await(() -> stale.quorumRounds.get() > 0, () -> "the stale leader to take Kafka's fence");
+
+        publish(real, 2_000);
+        assertThat(real.failures).anyMatch(cause -> cause.matches(".*(ProducerFenced|InvalidProducerEpoch).*"));
+        assertThat(stale.fencedAt).isEmpty();
+        assertTopicIsHistoryThrough(2_000);
+    }
+
+    @Test
+    void aClusterFromBeforeARestoreStopsAlthoughItHasAQuorum() {
+        Leader restored = node(2, 1).fence();
+        publish(restored, 1_000);
+        Leader old = node(1, 9);
+        old.produceThrough(5_000);
+
+        old.fence();
+        await(
+                () -> old.failures.stream()
+                                .filter(cause -> cause.contains("STALE_TERM"))
+                                .count()
+                        > 3,
+                old.failures::toString);
+
+        assertThat(old.quorumRounds.get()).isEqualTo(1);
+        publish(restored, 2_000);
+        assertTopicIsHistoryThrough(2_000);
+    }
+
+    @Test
+    void aCommitWhoseAnswerIsLostIsNotRepeated() {
+        Leader leader = leader(1);
+        publish(leader, 100);
+
+        RELAY.fate = Relay.Fate.ANSWER_LOST;
+        publish(leader, 200);
+        RELAY.fate = Relay.Fate.DELIVERED;
+
+        assertThat(leader.failures).anyMatch(cause -> cause.contains("Timeout"));
+        assertThat(leader.fencedAt).endsWith(200L);
+        publish(leader, 300);
+        assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void aCommitThatArrivesAfterTheNextFenceDoesNothing() throws Exception {
+        Leader leader = leader(1);
+        publish(leader, 100);
+        RELAY.fate = Relay.Fate.HELD;
+        int before = RELAY.intercepted.get();
+        leader.produceThrough(200);
+        await(() -> RELAY.intercepted.get() > before, () -> "the commit to be held");
+        leader.close();
+        Leader next = leader(2);
+        await(() -> !next.fencedAt.isEmpty(), () -> "the next fence");
+
+        RELAY.deliverHeld();
+        RELAY.fate = Relay.Fate.DELIVERED;
+
+        assertThat(next.fencedAt).containsOnly(100L);
+        assertTopicIsHistoryThrough(100);
+        publish(next, 300);
+        assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void anotherWritersRecordIsNoticedAndPassedOver() {
+        Leader leader = leader(1);
+        publish(leader, 100);
+        try (var stranger = Brokers.producer(settings.forProducer())) {
+            Brokers.await(stranger.send(new ProducerRecord<>(topic, "hello".getBytes(StandardCharsets.UTF_8))));
+        }
+
+        publish(leader, 200);
+
+        assertThat(leader.failures).anyMatch(cause -> cause.contains("records landed at"));
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 200);
+    }
+
+    @Test
+    void anEmptiedTopicIsNotMistakenForANewOne() {
+        Leader leader = leader(1);
+        publish(leader, 100);
+        leader.close();
+        Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(100)))
+                .all());
+
+        Leader next = leader(2);
+
+        await(
+                () -> next.failures.stream().anyMatch(cause -> cause.contains("has been deleted")),
+                next.failures::toString);
+        assertThat(next.fencedAt).isEmpty();
+    }
+
+    @Test
+    void publishingAndReadingOutliveTheBrokerThatLeadsTheTopic() throws IOException {
+        Leader leader = leader(1);
+        StreamReader reader = bus.read(STREAM, Chain.after(0));
+        publish(leader, 1_000);
+        readThrough(reader, 0, 1_000);
+        int broker = layoutOf(topic).leader().id();
+
+        leader.produceThrough(60_000);
+        kafka.kill(broker);
+        try {
+            publish(leader, 100_000);
+            readThrough(reader, 1_000, 100_000);
+            assertThat(layoutOf(topic).leader().id()).isNotEqualTo(broker);
+        } finally {
+            kafka.start(broker);
+            awaitFullStrength();
+        }
+        assertTopicIsHistoryThrough(100_000);
+    }
+
+    @Test
+    void anOutageInWhichEveryBrokerLosesItsTailIsRefilledByTheNextLeader() throws IOException {
+        Leader leader = leader(1);
+        StreamReader reader = bus.read(STREAM, Chain.after(0));
+        publish(leader, 1_000);
+        assertTopicIsHistoryThrough(1_000);
+        long keptBytes = Files.size(segmentOn(layoutOf(topic).leader().id()));
+        for (long id = 2_000; id <= 20_000; id += 1_000) {
+            publish(leader, id);
+        }
+        readThrough(reader, 0, 20_000);
+
+        List.of(1, 2, 3).forEach(kafka::kill);
+        leader.produceThrough(50_000);
+        await(() -> !leader.failures.isEmpty(), () -> "the outage to be noticed");
+        leader.close();
+        Leader next = leader(2);
+        for (int broker = 1; broker <= 3; broker++) {
+            try (FileChannel segment = FileChannel.open(segmentOn(broker), StandardOpenOption.WRITE)) {
+                segment.truncate(keptBytes);
+            }
+            kafka.start(broker);
+        }
+        awaitFullStrength();
+
+        publish(next, 120_000);
+        assertThat(next.fencedAt.get(0)).isEqualTo(1_000);
+        readThrough(reader, 20_000, 120_000);
+        assertTopicIsHistoryThrough(120_000);
+    }
+
+    private Path segmentOn(int broker) {
+        return kafka.dataOf(broker).resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+    }
+
+    private void awaitFullStrength() {
+        kafka.awaitBrokers();
+        for (String name : List.of(topic, "__transaction_state")) {
+            await(() -> layoutOf(name).isr().size() == 3, () -> "three replicas of " + name);
+        }
+    }
+
+    private TopicPartitionInfo layoutOf(String name) {
+        return requireNonNull(Brokers.await(admin.describeTopics(List.of(name)).allTopicNames())
+                        .get(name))
+                .partitions()
+                .get(0);
+    }
+}

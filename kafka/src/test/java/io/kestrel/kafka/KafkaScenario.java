@@ -1,0 +1,118 @@
+package io.kestrel.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.StreamReader;
+import io.kestrel.protocol.Block;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.agrona.IoUtil;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Gives each test topics of its own, on three brokers that all tests share. */
+@Timeout(180)
+@ExtendWith(KafkaScenario.SharedBrokers.class)
+@SuppressWarnings("NullAway.Init")
+abstract class KafkaScenario {
+    static final String STREAM = "trades-1";
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+    static final History HISTORY = new History(7, 120_000);
+    static final Relay RELAY = new Relay();
+    static LocalKafka kafka;
+
+    private static final AtomicInteger CLUSTERS = new AtomicInteger();
+
+    final KafkaSettings settings = new KafkaSettings(kafka.bootstrap(), "c" + CLUSTERS.incrementAndGet(), Map.of(), 0);
+    final String topic = settings.name(STREAM);
+    final KafkaBus bus = new KafkaBus(settings, List.of(STREAM));
+    final Admin admin = kafka.admin();
+    private final List<Leader> leaders = new ArrayList<>();
+
+    @BeforeEach
+    void createTopics() {
+        bus.prepare(TIMEOUT);
+    }
+
+    @AfterEach
+    void closeClients() {
+        RELAY.fate = Relay.Fate.DELIVERED;
+        leaders.forEach(Leader::close);
+        bus.close();
+        admin.close();
+    }
+
+    Leader node(long generation, long term) {
+        var leader = new Leader(settings, STREAM, HISTORY, generation, term);
+        leaders.add(leader);
+        return leader;
+    }
+
+    Leader leader(long term) {
+        return node(1, term).fence();
+    }
+
+    static void publish(Leader leader, long id) {
+        leader.produceThrough(id);
+        await(() -> leader.publishedId == id, () -> "ID " + id + " after " + leader.failures);
+    }
+
+    void assertTopicIsHistoryThrough(long id) {
+        assertThat(StockConsumer.readAll(kafka.bootstrap(), topic)).isEqualTo(HISTORY.at(id));
+    }
+
+    /** Reads on, comparing every byte with the history. */
+    static void readThrough(StreamReader reader, long afterId, long lastId) {
+        for (long id = afterId; id < lastId; ) {
+            Block block = requireNonNull(reader.poll(TIMEOUT), "nothing came after ID " + id);
+            assertThat(block).isEqualTo(HISTORY.block(id, block.last().id()));
+            id = block.last().id();
+        }
+    }
+
+    static void await(BooleanSupplier condition, Supplier<String> what) {
+        long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new AssertionError("still waiting for " + what.get());
+            }
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    static final class SharedBrokers implements BeforeAllCallback {
+        @Override
+        public void beforeAll(ExtensionContext context) throws IOException {
+            if (kafka != null) {
+                return;
+            }
+            Path folder = Files.createTempDirectory("kestrel-kafka");
+            kafka = LocalKafka.on(folder, 3);
+            AutoCloseable stop = () -> {
+                kafka.close();
+                RELAY.close();
+                IoUtil.delete(folder.toFile(), false);
+            };
+            context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).put(LocalKafka.class, stop);
+            for (int broker = 1; broker <= 3; broker++) {
+                RELAY.forward(kafka.relayPort(broker), kafka.port(broker));
+            }
+            kafka.startAll(true, "");
+        }
+    }
+}

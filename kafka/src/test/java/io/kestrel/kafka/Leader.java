@@ -1,0 +1,106 @@
+package io.kestrel.kafka;
+
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.stream.Receiver;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node in one term, reduced to what a receiver sees of it: fence, publish from the tail, and fence again on failure. */
+final class Leader implements Receiver.Session, AutoCloseable {
+    private static final int BLOCK_MESSAGES = 500;
+
+    final List<String> failures = new CopyOnWriteArrayList<>();
+
+    /** The tail that answered each fence. */
+    final List<Long> fencedAt = new CopyOnWriteArrayList<>();
+
+    final ExecutorService loop = Executors.newSingleThreadExecutor();
+    final KafkaEndpoints endpoints;
+    volatile boolean hasQuorum = true;
+    final AtomicInteger quorumRounds = new AtomicInteger();
+    volatile long publishedId;
+    volatile long consumedId;
+
+    private final Receiver receiver;
+    private final History history;
+    private final Epoch epoch;
+    private long producedId;
+    private long sentId = -1;
+
+    Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
+        this.endpoints = new KafkaEndpoints(settings, loop, event -> {});
+        this.receiver = endpoints.receiver(stream);
+        this.history = history;
+        this.epoch = new Epoch(settings.cluster(), generation, term);
+    }
+
+    Leader fence() {
+        loop.execute(() -> {
+            sentId = -1;
+            receiver.fence(epoch, this);
+        });
+        return this;
+    }
+
+    void produceThrough(long id) {
+        loop.execute(() -> {
+            producedId = id;
+            send();
+        });
+    }
+
+    /** The latest consumed ID, having asked for a newer one. */
+    long askConsumedId() {
+        loop.execute(() -> receiver.append(history.block(publishedId, publishedId)));
+        return consumedId;
+    }
+
+    @Override
+    public void onTail(Position tail, long consumed, Pressure pressure) {
+        if (!tail.equals(history.at(tail.id()))) {
+            failures.add("the tail differs at " + tail);
+            return;
+        }
+        if (sentId < 0) {
+            sentId = tail.id();
+            fencedAt.add(tail.id());
+        }
+        publishedId = tail.id();
+        consumedId = consumed;
+        send();
+    }
+
+    @Override
+    public void onFailure(String cause) {
+        failures.add(cause);
+        sentId = -1;
+        receiver.fence(epoch, this);
+    }
+
+    @Override
+    public void confirmLeadership(Runnable confirmed) {
+        quorumRounds.incrementAndGet();
+        if (hasQuorum) {
+            confirmed.run();
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.execute(receiver::release);
+        endpoints.close();
+    }
+
+    private void send() {
+        while (sentId >= 0 && sentId < producedId) {
+            long lastId = Math.min(producedId, sentId + BLOCK_MESSAGES);
+            receiver.append(history.block(sentId, lastId));
+            sentId = lastId;
+        }
+    }
+}

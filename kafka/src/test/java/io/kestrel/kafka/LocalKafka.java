@@ -1,0 +1,193 @@
+package io.kestrel.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+
+/** Real brokers on loopback, each a process of its own, started from Kafka's Maven jars. */
+public final class LocalKafka implements AutoCloseable {
+    private static final int FIRST_PORT = 24_400;
+    private static final int PORTS_A_BROKER = 4;
+    private static final int PORT_BLOCKS = 48;
+
+    /** What docs/kafka.md recommends. */
+    private static final String TUNED = """
+            add.partitions.to.txn.retry.backoff.ms=1
+            broker.session.timeout.ms=2000
+            broker.heartbeat.interval.ms=300
+            """;
+
+    private final Path folder;
+    private final int firstPort;
+    private final int count;
+    private final Map<Integer, Process> running = new TreeMap<>();
+
+    private LocalKafka(Path folder, int firstPort, int count) {
+        this.folder = folder;
+        this.firstPort = firstPort;
+        this.count = count;
+    }
+
+    /**
+     * Arguments: a folder, the first port, the number of brokers, and any broker settings as NAME=VALUE. Runs until it
+     * is ended.
+     */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        var kafka =
+                new LocalKafka(Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+        kafka.startAll(false, String.join("\n", List.of(arguments).subList(3, arguments.length)));
+        System.out.println("ready: " + kafka.bootstrap());
+        Thread.currentThread().join();
+    }
+
+    /** Finds free ports. Nothing runs until {@link #startAll}. */
+    public static LocalKafka on(Path folder, int count) {
+        while (true) {
+            int first = FIRST_PORT
+                    + 3 * PORTS_A_BROKER * ThreadLocalRandom.current().nextInt(PORT_BLOCKS);
+            if (IntStream.range(first, first + count * PORTS_A_BROKER).allMatch(LocalKafka::isFree)) {
+                return new LocalKafka(folder, first, count);
+            }
+        }
+    }
+
+    /** With {@code relayed}, clients are sent to {@link #relayPort}, which the caller must forward to the broker. */
+    public void startAll(boolean relayed, String extraSettings) throws IOException {
+        Files.createDirectories(folder);
+        for (int broker = 1; broker <= count; broker++) {
+            Files.writeString(settingsFile(broker), settings(broker, relayed) + TUNED + extraSettings);
+            start(broker);
+        }
+        awaitBrokers();
+    }
+
+    public String bootstrap() {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(broker -> "127.0.0.1:" + port(broker))
+                .collect(Collectors.joining(","));
+    }
+
+    public Admin admin() {
+        return Admin.create(new KafkaSettings(bootstrap(), "test", Map.of(), 0).forAdmin());
+    }
+
+    public void start(int broker) throws IOException {
+        Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        ProcessBuilder builder = new ProcessBuilder(
+                        java.toString(),
+                        "-Xmx1g",
+                        "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=warn",
+                        BrokerMain.class.getName(),
+                        settingsFile(broker).toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folder.resolve(broker + ".log").toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        running.put(broker, builder.start());
+        Files.writeString(
+                folder.resolve(broker + ".pid"),
+                requireNonNull(running.get(broker)).pid() + "\n");
+    }
+
+    public void kill(int broker) {
+        requireNonNull(running.remove(broker)).destroyForcibly().onExit().join();
+    }
+
+    /** Waits until every broker serves. */
+    public void awaitBrokers() {
+        long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+        try (Admin admin = admin()) {
+            while (serving(admin) < count) {
+                if (System.nanoTime() - deadlineNs > 0
+                        || !running.values().stream().allMatch(Process::isAlive)) {
+                    throw new IllegalStateException("Kafka did not start; see the logs in " + folder);
+                }
+                LockSupport.parkNanos(100_000_000);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(running.keySet()).forEach(this::kill);
+    }
+
+    int port(int broker) {
+        return firstPort + broker - 1;
+    }
+
+    int relayPort(int broker) {
+        return port(broker) + count;
+    }
+
+    Path dataOf(int broker) {
+        return folder.resolve("data-" + broker);
+    }
+
+    private int controllerPort(int broker) {
+        return port(broker) + 2 * count;
+    }
+
+    private Path settingsFile(int broker) {
+        return folder.resolve(broker + ".properties");
+    }
+
+    private String settings(int broker, boolean relayed) {
+        String voters = IntStream.rangeClosed(1, count)
+                .mapToObj(voter -> voter + "@127.0.0.1:" + controllerPort(voter))
+                .collect(Collectors.joining(","));
+        String peers = "PEERS://127.0.0.1:" + (port(broker) + 3 * count);
+        int replicas = Math.min(3, count);
+        return String.join(
+                "\n",
+                "process.roles=broker,controller",
+                "node.id=" + broker,
+                "controller.quorum.voters=" + voters,
+                "listeners=CLIENTS://127.0.0.1:" + port(broker) + "," + peers + ",CONTROLLER://127.0.0.1:"
+                        + controllerPort(broker),
+                "advertised.listeners=CLIENTS://127.0.0.1:" + (relayed ? relayPort(broker) : port(broker)) + ","
+                        + peers,
+                "listener.security.protocol.map=CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",
+                "inter.broker.listener.name=PEERS",
+                "controller.listener.names=CONTROLLER",
+                "log.dirs=" + dataOf(broker),
+                "group.initial.rebalance.delay.ms=0",
+                "offsets.topic.num.partitions=1",
+                "offsets.topic.replication.factor=" + replicas,
+                "transaction.state.log.num.partitions=1",
+                "transaction.state.log.replication.factor=" + replicas,
+                "transaction.state.log.min.isr=" + Math.min(2, count),
+                "");
+    }
+
+    private static int serving(Admin admin) {
+        try {
+            return Brokers.await(admin.describeCluster().nodes()).size();
+        } catch (KafkaException notYet) {
+            return 0;
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try {
+            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+}
