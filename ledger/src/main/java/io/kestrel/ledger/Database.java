@@ -42,7 +42,7 @@ final class Database {
     }
 
     /** A SQLite or PostgreSQL database. The URL may hold a password, so no message repeats it. */
-    private static Database at(String jdbcUrl) {
+    static Database at(String jdbcUrl) {
         if (jdbcUrl.startsWith(SQLITE)) {
             return new Database(
                     jdbcUrl,

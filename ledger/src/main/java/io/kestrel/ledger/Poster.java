@@ -9,6 +9,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,7 +65,9 @@ final class Poster implements AutoCloseable {
         } catch (SQLException | KestrelException | MalformedException e) {
             close();
             LockSupport.parkNanos(RETRY_NS);
-            return new Progress(cursor, String.valueOf(e.getMessage()));
+            // A failed batch repeats its whole statement, while its cause says what went wrong.
+            Throwable cause = e instanceof BatchUpdateException && e.getCause() != null ? e.getCause() : e;
+            return new Progress(cursor, String.valueOf(cause.getMessage()).replaceAll("\\s+", " "));
         }
     }
 

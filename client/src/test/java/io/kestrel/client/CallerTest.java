@@ -1,0 +1,75 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeMessage.Call;
+import io.kestrel.protocol.NodeMessage.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CallerTest implements Caller.Answer {
+    private static final DirectBuffer BODY = new UnsafeBuffer(new byte[] {7});
+
+    private final ScriptedGroup group = new ScriptedGroup();
+    private final Caller caller = new Caller(group, ScriptedGroup.MEMBERS, ScriptedGroup.KEY);
+    private final List<String> answers = new ArrayList<>();
+
+    @BeforeEach
+    void connect() {
+        caller.poll(0);
+    }
+
+    @Override
+    public void onReply(DirectBuffer body) {
+        answers.add("reply");
+    }
+
+    @Override
+    public void onRejected(String cause) {
+        answers.add(cause);
+    }
+
+    @Test
+    void aNewLeaderGetsTheUnansweredCallsInOrder() {
+        for (int i = 0; i < 4; i++) {
+            caller.call(false, BODY, this);
+        }
+        group.elect("a").say(new Reply(2, BODY)).die();
+        caller.cancel(3);
+
+        var next = group.elect("b");
+
+        assertThat(next.heard()).containsExactly(new Call(1, false, BODY), new Call(4, false, BODY));
+        next.say(new Reply(1, BODY)).say(new Reply(1, BODY)).say(new NodeMessage.Rejected(4, "no"));
+        assertThat(answers).containsExactly("reply", "reply", "no");
+        assertThat(caller.unanswered()).isZero();
+    }
+
+    @Test
+    void aCallThatTheLeaderDropsIsSentAgain() {
+        var leader = group.elect("a");
+        caller.call(true, BODY, this);
+
+        caller.poll(group.advanceMs(2_100));
+
+        assertThat(leader.heard()).containsExactly(new Call(1, true, BODY), new Call(1, true, BODY));
+    }
+
+    @Test
+    void callsWaitBehindAWindowAndAreRefusedPastTheLimits() {
+        var leader = group.elect("a");
+        caller.call(false, new UnsafeBuffer(new byte[Caller.MAX_BODY_BYTES + 1]), this);
+        for (int i = 0; i <= Caller.MAX_CALLS; i++) {
+            caller.call(false, BODY, this);
+        }
+
+        assertThat(answers).hasSize(2).noneMatch("reply"::equals);
+        assertThat(leader.heard()).hasSize(64);
+        assertThat(leader.say(new Reply(2, BODY)).heard()).containsExactly(new Call(66, false, BODY));
+    }
+}

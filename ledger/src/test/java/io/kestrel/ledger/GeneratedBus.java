@@ -1,0 +1,91 @@
+package io.kestrel.ledger;
+
+import io.kestrel.client.Bus;
+import io.kestrel.client.Chain;
+import io.kestrel.client.StreamReader;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.Writer;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A bus that holds the same seeded trades in every process, and hands them out in blocks of uneven size. */
+final class GeneratedBus implements Bus {
+    private final long lastId;
+    private final long pauseNs;
+    private final LongConsumer commits;
+
+    GeneratedBus(long lastId, long pauseNs, LongConsumer commits) {
+        this.lastId = lastId;
+        this.pauseNs = pauseNs;
+        this.commits = commits;
+    }
+
+    static Trade trade(long id) {
+        var random = new SplittableRandom(id);
+        var trade = new Trade();
+        trade.matchingGroup = 1;
+        trade.resultId = 3 * id;
+        trade.instrument = random.nextInt(1, 6_000);
+        trade.buyer = random.nextInt(1, 400_000);
+        trade.seller = random.nextInt(1, 400_000);
+        trade.price = id % 1_000 == 0 ? Long.MAX_VALUE : random.nextInt(1, 100_000);
+        trade.quantity = random.nextInt(1, 1_000);
+        return trade;
+    }
+
+    static Position positionOf(long id) {
+        return block(Position.START, (int) id).last();
+    }
+
+    static Block block(Position after, int count) {
+        var out = new Writer();
+        for (int i = 1; i <= count; i++) {
+            trade(after.id() + i).write(out.beginMessage());
+            out.endMessage();
+        }
+        return Block.of(after, count, out.view());
+    }
+
+    @Override
+    public StreamReader read(String stream, Chain from) {
+        return new StreamReader() {
+            private Position position = positionOf(from.lastId());
+
+            @Override
+            public @Nullable Block poll(Duration wait) {
+                int count = (int) Math.min(lastId - position.id(), 1 + position.id() * 31 % 700);
+                LockSupport.parkNanos(count == 0 ? wait.toNanos() : pauseNs);
+                if (count == 0) {
+                    return null;
+                }
+                Block block = block(position, count);
+                from.advance(stream, block).ifPresent(fault -> {
+                    throw fault;
+                });
+                position = block.last();
+                return block;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public BusCall.Cursors call(BusCall call, Duration timeout) {
+        if (call instanceof BusCall.Commit commit) {
+            commits.accept(commit.id());
+        }
+        return new BusCall.Cursors("", Position.START, Position.START, List.of());
+    }
+
+    @Override
+    public void close() {}
+}
