@@ -20,6 +20,27 @@ public interface Disk {
     /** Opens a file, creating it if it is missing. */
     File create(String name) throws IOException;
 
+    /** Starts to write a file from its beginning, over whatever it holds, creating it if it is missing. */
+    default LogFile createLog(String name) throws IOException {
+        File file = create(name);
+        return new LogFile() {
+            private long size;
+
+            @Override
+            public void append(ByteBuffer bytes) throws IOException {
+                long position = size;
+                size += bytes.remaining();
+                file.write(position, bytes);
+                file.sync();
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+    }
+
     /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
     File open(String name) throws IOException;
 
@@ -32,6 +53,12 @@ public interface Disk {
     void syncFolder() throws IOException;
 
     long freeBytes() throws IOException;
+
+    /** A file that is written in order. Up to 4 KiB after its end may be zeroed. */
+    interface LogFile extends Closeable {
+        /** Returns once the bytes are synced. */
+        void append(ByteBuffer bytes) throws IOException;
+    }
 
     /** An open file. */
     interface File extends Closeable {

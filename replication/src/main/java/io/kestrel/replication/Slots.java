@@ -65,27 +65,21 @@ final class Slots {
         if (!preparing && free.size() < READY) {
             preparing = true;
             String file = PREFIX + nextNumber++;
-            worker.call(() -> allocate(segmentBytes), memory -> zero(new Segment.Slot(file, memory), 0));
+            worker.call(() -> zeroed(file), slot -> {
+                preparing = false;
+                recycle(slot);
+            });
         }
     }
 
-    private void zero(Segment.Slot slot, int from) {
-        if (from == segmentBytes) {
-            preparing = false;
-            recycle(slot);
-            return;
+    private Segment.Slot zeroed(String name) throws IOException {
+        ByteBuffer memory = allocate(segmentBytes);
+        try (Disk.LogFile file = disk.createLog(name)) {
+            for (int at = 0; at < segmentBytes; at += STEP_BYTES) {
+                file.append(memory.slice(at, Math.min(STEP_BYTES, segmentBytes - at)));
+            }
         }
-        int to = Math.min(from + STEP_BYTES, segmentBytes);
-        worker.run(
-                () -> {
-                    try (Disk.File file = disk.create(slot.file())) {
-                        // Page by page: one large write would be cached, and later written back, as one large unit.
-                        for (int at = from; at < to; at += 4096) {
-                            file.write(at, slot.memory().slice(at, Math.min(4096, to - at)));
-                        }
-                        file.sync();
-                    }
-                },
-                () -> zero(slot, to));
+        disk.syncFolder();
+        return new Segment.Slot(name, memory);
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The log and the ballot, and how much of them is on disk. Nothing is promised to a peer before it is. */
 final class Store {
-    private record Piece(String file, boolean first, int position, ByteBuffer bytes) {}
+    private record Piece(String file, boolean first, ByteBuffer bytes) {}
 
     final Log log;
 
@@ -39,7 +39,7 @@ final class Store {
     private long syncStartNs;
 
     /** Used only by the worker. */
-    private Disk.@Nullable File openFile;
+    private Disk.@Nullable LogFile openFile;
 
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;
@@ -133,7 +133,7 @@ final class Store {
         for (Segment segment : log.unflushed()) {
             if (segment.flushed < segment.end()) {
                 ByteBuffer bytes = segment.slot.memory().slice(segment.flushed, segment.end() - segment.flushed);
-                pieces.add(new Piece(segment.slot.file(), segment.flushed == 0, segment.flushed, bytes));
+                pieces.add(new Piece(segment.slot.file(), segment.flushed == 0, bytes));
                 segment.flushed = segment.end();
             }
             serial = segment.header.serial();
@@ -182,10 +182,9 @@ final class Store {
                     if (openFile != null) {
                         openFile.close();
                     }
-                    openFile = disk.create(piece.file);
+                    openFile = disk.createLog(piece.file);
                 }
-                requireNonNull(openFile).write(piece.position, piece.bytes);
-                openFile.sync();
+                requireNonNull(openFile).append(piece.bytes);
                 if (piece.first) {
                     disk.syncFolder();
                 }

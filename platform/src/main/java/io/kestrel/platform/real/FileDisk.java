@@ -82,6 +82,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public LogFile createLog(String name) throws IOException {
+        return new DirectLog(resolve(name));
+    }
+
+    @Override
     public File open(String name) throws IOException {
         return new OpenFile(FileChannel.open(resolve(name), READ, WRITE));
     }
