@@ -20,27 +20,29 @@ final class Accounts {
 
     static final int LAST_REQUEST = 1;
     static final int LAST_REPORT = 2;
-    private static final int FLAGS = 3;
-    static final int CASH_HOLDING = 4;
-    static final int WINDOW = 5;
-    static final int NEWEST_ORDER = 6;
-    static final int OPEN_ORDERS = 7;
     private static final int HOT_FIELDS = 8;
 
+    // Fields for getInt and setInt, which follow those in the same record.
+    private static final int FLAGS = 6;
+    static final int CASH_HOLDING = 7;
+    static final int WINDOW = 8;
+    static final int OLDEST_ORDER = 9;
+    static final int NEWEST_ORDER = 10;
+    static final int OPEN_ORDERS = 11;
+    static final int NEWEST_HOLDING = 12;
+    static final int ID = 13;
+
     // Fields for detail and setDetail.
-    static final int ID = 0;
-    static final int OLDEST_ORDER = 1;
-    static final int NEWEST_HOLDING = 2;
-    static final int LOGINS = 3;
-    static final int TOKEN = 4;
-    static final int OUSTED_TOKEN = 5;
-    static final int KEY_SERIAL = 6;
-    static final int GATEWAY = 7;
-    static final int RATE_LIMIT = 8;
-    static final int ORDER_LIMIT = 9;
-    static final int RATE_SECOND = 10;
-    static final int RATE_COUNT = 11;
-    private static final int DETAIL_FIELDS = 12;
+    static final int LOGINS = 0;
+    static final int TOKEN = 1;
+    static final int OUSTED_TOKEN = 2;
+    static final int KEY_SERIAL = 3;
+    static final int GATEWAY = 4;
+    static final int RATE_LIMIT = 5;
+    static final int ORDER_LIMIT = 6;
+    static final int RATE_SECOND = 7;
+    static final int RATE_COUNT = 8;
+    private static final int DETAIL_FIELDS = 9;
 
     private static final int RANGE_WORDS = 3;
 
@@ -96,7 +98,7 @@ final class Accounts {
 
     /** {@link Pool#NONE}, whose fields read as zero, unless the account is this group's and has been used. */
     int slot(int account) {
-        return account >= 0 && account < slots.length() ? (int) slots.get(account) : Pool.NONE;
+        return account >= 0 && account <= highestUsedAccount() ? slots.getInt(account) : Pool.NONE;
     }
 
     /** The slot of a placed account. */
@@ -104,15 +106,17 @@ final class Accounts {
         int slot = slot(account);
         if (slot == Pool.NONE) {
             slot = hot.allocate();
-            details.set(details.allocate(), ID, account);
-            slots.grow(account + 1);
-            slots.set(account, slot);
+            details.allocate();
+            setInt(slot, ID, account);
+            slots.grow(account / 2 + 1);
+            slots.setInt(account, slot);
         }
         return slot;
     }
 
+    /** No higher account has a slot. */
     int highestUsedAccount() {
-        return slots.length() - 1;
+        return 2 * slots.length() - 1;
     }
 
     int lastSlot() {
@@ -131,6 +135,14 @@ final class Accounts {
         return hot.add(slot, field, amount);
     }
 
+    int getInt(int slot, int field) {
+        return hot.getInt(slot, field);
+    }
+
+    void setInt(int slot, int field, int value) {
+        hot.setInt(slot, field, value);
+    }
+
     long detail(int slot, int field) {
         return details.get(slot, field);
     }
@@ -140,10 +152,10 @@ final class Accounts {
     }
 
     boolean has(int slot, int flag) {
-        return (hot.get(slot, FLAGS) & flag) != 0;
+        return (getInt(slot, FLAGS) & flag) != 0;
     }
 
     void setFlag(int slot, int flag, boolean on) {
-        hot.set(slot, FLAGS, (hot.get(slot, FLAGS) & ~flag) | (on ? flag : 0));
+        setInt(slot, FLAGS, (getInt(slot, FLAGS) & ~flag) | (on ? flag : 0));
     }
 }

@@ -1,48 +1,82 @@
 package io.kestrel.oms;
 
+import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
-import io.kestrel.state.Table;
 
 /** What each account has of each asset. Holdings are numbered from 1 and never removed. */
 final class Holdings {
     static final int CASH = 0;
 
-    private static final int AVAILABLE = 0;
-    private static final int FROZEN = 1;
-    private static final int OLDER = 2;
+    /** The account's slot (high half) and the asset. */
+    private static final int KEY = 0;
+
+    private static final int AVAILABLE = 1;
+    private static final int FROZEN = 2;
+    private static final int OLDER = 3;
+    private static final int FIELDS = 4;
 
     private final Accounts accounts;
-    private final Table table;
+    private final Pool pool;
+    /** Cash is not in it: the account points to that. */
+    private final HashIndex index;
+
     private final LongArray moves;
 
     Holdings(Memory memory, Accounts accounts) {
         this.accounts = accounts;
-        table = new Table(memory, 3);
+        pool = new Pool(memory, FIELDS);
+        index = new HashIndex(memory);
         moves = memory.array(1);
     }
 
     /** {@link Pool#NONE}, which holds nothing, if the account never had the asset. */
     int find(int slot, int asset) {
-        return asset == CASH ? (int) accounts.get(slot, Accounts.CASH_HOLDING) : table.find(slot, asset);
+        if (asset == CASH) {
+            return cash(slot);
+        }
+        int hash = hash(slot, asset);
+        for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
+            if (pool.get(index.record(at), KEY) == key(slot, asset)) {
+                return index.record(at);
+            }
+        }
+        return Pool.NONE;
+    }
+
+    int cash(int slot) {
+        return accounts.getInt(slot, Accounts.CASH_HOLDING);
     }
 
     int open(int slot, int asset) {
         int holding = find(slot, asset);
-        if (holding == Pool.NONE) {
-            holding = table.insert(slot, asset);
-            table.set(holding, OLDER, newest(slot));
-            accounts.setDetail(slot, Accounts.NEWEST_HOLDING, holding);
-            if (asset == CASH) {
-                accounts.set(slot, Accounts.CASH_HOLDING, holding);
-            }
+        return holding == Pool.NONE ? create(slot, asset) : holding;
+    }
+
+    private int create(int slot, int asset) {
+        int holding = pool.allocate();
+        pool.set(holding, KEY, key(slot, asset));
+        pool.set(holding, OLDER, newest(slot));
+        accounts.setInt(slot, Accounts.NEWEST_HOLDING, holding);
+        if (asset == CASH) {
+            accounts.setInt(slot, Accounts.CASH_HOLDING, holding);
+        } else {
+            index.add(hash(slot, asset), holding);
         }
         return holding;
     }
 
-    long touch(int slot, int asset) {
-        return table.touch(slot, asset);
+    HashIndex index() {
+        return index;
+    }
+
+    static int hash(int slot, int asset) {
+        return HashIndex.hash(slot, asset);
+    }
+
+    private static long key(int slot, int asset) {
+        return (long) slot << Integer.SIZE | asset;
     }
 
     /**
@@ -59,38 +93,38 @@ final class Holdings {
 
     /** Takes {@code amount} out of what is frozen. Of that, {@code returned} is available again and the rest is spent. */
     void unfreeze(int holding, long amount, long returned) {
-        table.add(holding, FROZEN, -amount);
+        pool.add(holding, FROZEN, -amount);
         credit(holding, returned);
     }
 
     void credit(int holding, long amount) {
-        table.add(holding, AVAILABLE, amount);
+        pool.add(holding, AVAILABLE, amount);
         moves.add(0, 1);
     }
 
     long available(int holding) {
-        return table.get(holding, AVAILABLE);
+        return pool.get(holding, AVAILABLE);
     }
 
     long frozen(int holding) {
-        return table.get(holding, FROZEN);
+        return pool.get(holding, FROZEN);
     }
 
     int asset(int holding) {
-        return (int) table.key2(holding);
+        return (int) pool.get(holding, KEY);
     }
 
     int newest(int slot) {
-        return (int) accounts.detail(slot, Accounts.NEWEST_HOLDING);
+        return accounts.getInt(slot, Accounts.NEWEST_HOLDING);
     }
 
     /** The same account's holding before this one, or {@link Pool#NONE}. */
     int older(int holding) {
-        return (int) table.get(holding, OLDER);
+        return (int) pool.get(holding, OLDER);
     }
 
     int count() {
-        return table.size();
+        return pool.size();
     }
 
     /** Rises whenever funds move. */

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Submission;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /** Takes a gateway's batch apart, and hands each item to the part that decides on it. */
@@ -12,20 +13,28 @@ final class Intake {
     private final Sessions sessions;
     private final Reader items = new Reader();
     private final Reader item = new Reader();
-    private final Submission submission = new Submission();
+    private final Submission[] next = new Submission[Lookahead.MESSAGES];
+    private final Lookahead lookahead;
 
     Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
         this.desk = desk;
         this.sessions = sessions;
+        lookahead = new Lookahead(state);
+        Arrays.setAll(next, unused -> new Submission());
     }
 
     void onBatch(DirectBuffer batch, long timeMs) {
         items.wrap(batch);
 
         while (items.remaining() > 0) {
-            if (decodeNext(submission)) {
-                apply(submission, timeMs);
+            int count = 0;
+            while (count < next.length && items.remaining() > 0) {
+                count += decodeNext(next[count]) ? 1 : 0;
+            }
+            lookahead.beforeRequests(next, count);
+            for (int at = 0; at < count; at++) {
+                apply(next[at], timeMs);
             }
         }
     }
@@ -43,12 +52,12 @@ final class Intake {
         }
     }
 
-    private void apply(Submission next, long timeMs) {
-        switch (next.kind) {
-            case REQUEST -> desk.onRequest(next.session, next.request, timeMs);
-            case LOGIN -> sessions.onLogin(next);
-            case DISCONNECT -> sessions.onDisconnect(next.account, next.token);
-            case LEASE -> sessions.leases().renew(next.gateway);
+    private void apply(Submission submission, long timeMs) {
+        switch (submission.kind) {
+            case REQUEST -> desk.onRequest(submission.session, submission.request, timeMs);
+            case LOGIN -> sessions.onLogin(submission);
+            case DISCONNECT -> sessions.onDisconnect(submission.account, submission.token);
+            case LEASE -> sessions.leases().renew(submission.gateway);
         }
     }
 }

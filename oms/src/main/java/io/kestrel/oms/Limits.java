@@ -19,7 +19,7 @@ record Limits(Accounts accounts, Venue venue) {
 
     boolean hasTooManyOrders(int slot) {
         int limit = openOrders(slot);
-        return limit != 0 && accounts.get(slot, Accounts.OPEN_ORDERS) >= limit;
+        return limit != 0 && accounts.getInt(slot, Accounts.OPEN_ORDERS) >= limit;
     }
 
     boolean isTooFast(int slot, long timeMs) {

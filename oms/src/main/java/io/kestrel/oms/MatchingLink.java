@@ -26,6 +26,8 @@ final class MatchingLink {
     /** By matching group, the last sequence of the receipts applied, whichever group they were for. */
     private final LongArray receiptedThrough;
 
+    private final Lookahead lookahead;
+    private final int[] next = new int[Lookahead.MESSAGES];
     private final Request cancelAll = new Request();
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
@@ -35,6 +37,7 @@ final class MatchingLink {
         this.state = state;
         this.outboxes = outboxes;
         this.reporter = reporter;
+        lookahead = new Lookahead(state);
         receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         cancelAll.action = Action.CANCEL_ALL;
     }
@@ -59,7 +62,7 @@ final class MatchingLink {
      * number 0, which no trader can use, and get no answer.
      */
     void cancelOrders(int slot) {
-        cancelAll.account = (int) state.accounts.detail(slot, Accounts.ID);
+        cancelAll.account = state.accounts.getInt(slot, Accounts.ID);
         IntHashSet instruments = new IntHashSet();
         for (int order = state.orders.oldest(slot); order != Pool.NONE; order = state.orders.newer(order)) {
             cancelAll.instrument = state.orders.instrument(order);
@@ -98,14 +101,22 @@ final class MatchingLink {
             state.venue.count(Venue.STRAY_RESULTS);
             return;
         }
-        for (int at = 0; at < receipt.count(); at++) {
-            long sequence = receipt.firstSequence() + at;
-            int entry = sent.answerNext(group, sequence);
-            if (sent.number(entry) != 0) {
-                int slot = state.accounts.slot(sent.account(entry));
-                state.windows.answer(slot, sent.number(entry), ResendWindows.accepted(group, sequence));
-                reporter.accepted(slot, entry, group, sequence);
+        for (int done = 0; done < receipt.count(); done += next.length) {
+            int count = sent.peekWaiting(group, next, receipt.count() - done);
+            lookahead.beforeAnswers(sent, next, count);
+            for (int at = 0; at < count; at++) {
+                answerNext(group, receipt.firstSequence() + done + at);
             }
+        }
+    }
+
+    private void answerNext(int group, long sequence) {
+        int entry = state.sent.answerNext(group, sequence);
+        long number = state.sent.number(entry);
+        if (number != 0) {
+            int slot = state.accounts.slot(state.sent.account(entry));
+            state.windows.answer(slot, number, ResendWindows.accepted(group, sequence));
+            reporter.accepted(slot, entry, group, sequence);
         }
     }
 }

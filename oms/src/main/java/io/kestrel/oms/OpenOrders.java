@@ -12,16 +12,17 @@ import io.kestrel.state.Pool;
 final class OpenOrders {
     static final int MAX_ORDERS = 50_000_000;
 
-    /** The account's slot (high half), then the instrument and the side. A freed record has no high half. */
-    private static final int OWNER = 0;
+    // Ints. Freeing a record overwrites the first two, and leaves no slot.
+    private static final int INSTRUMENT_AND_SIDE = 0;
+    private static final int SLOT = 1;
+    private static final int OLDER = 2;
+    private static final int NEWER = 3;
+    private static final int HOLDING = 4;
 
-    private static final int REQUEST = 1;
-    private static final int PRICE = 2;
-    private static final int OPEN = 3;
-    /** The older order (high half) and the newer one. */
-    private static final int LINKS = 4;
-
-    private static final int HOLDING = 5;
+    // Longs.
+    private static final int REQUEST = 3;
+    private static final int PRICE = 4;
+    private static final int OPEN = 5;
     private static final int FILLED = 6;
     private static final int IMPROVEMENT = 7;
     private static final int FIELDS = 8;
@@ -40,21 +41,22 @@ final class OpenOrders {
     void add(int slot, Request request, int holding) {
         int order = pool.allocate();
         int older = newest(slot);
-        pool.set(order, OWNER, (long) slot << Integer.SIZE | (long) request.instrument << 1 | (request.buy ? 1 : 0));
+        pool.setInt(order, INSTRUMENT_AND_SIDE, request.instrument << 1 | (request.buy ? 1 : 0));
+        pool.setInt(order, SLOT, slot);
         pool.set(order, REQUEST, request.number);
         pool.set(order, PRICE, request.price);
         pool.set(order, OPEN, request.quantity);
-        pool.set(order, HOLDING, holding);
-        link(order, older, Pool.NONE);
+        pool.setInt(order, HOLDING, holding);
+        pool.setInt(order, OLDER, older);
         setNewer(slot, older, order);
-        accounts.set(slot, Accounts.NEWEST_ORDER, order);
-        accounts.add(slot, Accounts.OPEN_ORDERS, 1);
-        index.add(HashIndex.hash(slot, request.number), order);
+        accounts.setInt(slot, Accounts.NEWEST_ORDER, order);
+        accounts.setInt(slot, Accounts.OPEN_ORDERS, accounts.getInt(slot, Accounts.OPEN_ORDERS) + 1);
+        index.add(hash(slot, request.number), order);
     }
 
     /** The order, or {@link Pool#NONE}, whose fields read as zero. */
     int find(int slot, long request) {
-        int hash = HashIndex.hash(slot, request);
+        int hash = hash(slot, request);
         for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
             int order = index.record(at);
             if (request(order) == request && slot(order) == slot) {
@@ -64,8 +66,12 @@ final class OpenOrders {
         return Pool.NONE;
     }
 
-    long touch(int slot, long request) {
-        return index.touch(HashIndex.hash(slot, request));
+    HashIndex index() {
+        return index;
+    }
+
+    static int hash(int slot, long request) {
+        return HashIndex.hash(slot, request);
     }
 
     /** Takes lots off an order, and forgets it if none are left. */
@@ -78,12 +84,12 @@ final class OpenOrders {
         int newer = newer(order);
         setNewer(slot, older, newer);
         if (newer == Pool.NONE) {
-            accounts.set(slot, Accounts.NEWEST_ORDER, older);
+            accounts.setInt(slot, Accounts.NEWEST_ORDER, older);
         } else {
-            link(newer, older, newer(newer));
+            pool.setInt(newer, OLDER, older);
         }
-        accounts.add(slot, Accounts.OPEN_ORDERS, -1);
-        index.remove(HashIndex.hash(slot, request(order)), order);
+        accounts.setInt(slot, Accounts.OPEN_ORDERS, accounts.getInt(slot, Accounts.OPEN_ORDERS) - 1);
+        index.remove(hash(slot, request(order)), order);
         pool.free(order);
     }
 
@@ -120,43 +126,39 @@ final class OpenOrders {
 
     private void setNewer(int slot, int order, int newer) {
         if (order == Pool.NONE) {
-            accounts.setDetail(slot, Accounts.OLDEST_ORDER, newer);
+            accounts.setInt(slot, Accounts.OLDEST_ORDER, newer);
         } else {
-            link(order, older(order), newer);
+            pool.setInt(order, NEWER, newer);
         }
     }
 
-    private void link(int order, int older, int newer) {
-        pool.set(order, LINKS, (long) older << Integer.SIZE | newer);
-    }
-
     int oldest(int slot) {
-        return (int) accounts.detail(slot, Accounts.OLDEST_ORDER);
+        return accounts.getInt(slot, Accounts.OLDEST_ORDER);
     }
 
     int newest(int slot) {
-        return (int) accounts.get(slot, Accounts.NEWEST_ORDER);
+        return accounts.getInt(slot, Accounts.NEWEST_ORDER);
     }
 
     int older(int order) {
-        return (int) (pool.get(order, LINKS) >>> Integer.SIZE);
+        return pool.getInt(order, OLDER);
     }
 
     int newer(int order) {
-        return (int) pool.get(order, LINKS);
+        return pool.getInt(order, NEWER);
     }
 
     /** {@link Pool#NONE} for a record that is not in use. */
     int slot(int order) {
-        return (int) (pool.get(order, OWNER) >>> Integer.SIZE);
+        return pool.getInt(order, SLOT);
     }
 
     int instrument(int order) {
-        return (int) pool.get(order, OWNER) >>> 1;
+        return pool.getInt(order, INSTRUMENT_AND_SIDE) >>> 1;
     }
 
     boolean buys(int order) {
-        return (pool.get(order, OWNER) & 1) != 0;
+        return (pool.getInt(order, INSTRUMENT_AND_SIDE) & 1) != 0;
     }
 
     long request(int order) {
@@ -180,7 +182,7 @@ final class OpenOrders {
     }
 
     int holding(int order) {
-        return (int) pool.get(order, HOLDING);
+        return pool.getInt(order, HOLDING);
     }
 
     /** What this many of the order's open lots have frozen. It fits, because all of them did. */

@@ -109,7 +109,7 @@ final class Queries {
                         account,
                         accounts.get(slot, Accounts.LAST_REQUEST),
                         accounts.get(slot, Accounts.LAST_REPORT),
-                        (int) accounts.get(slot, Accounts.OPEN_ORDERS),
+                        accounts.getInt(slot, Accounts.OPEN_ORDERS),
                         accounts.has(slot, Accounts.STOPPED),
                         state.limits.ordersPerSecond(slot),
                         state.limits.openOrders(slot)));

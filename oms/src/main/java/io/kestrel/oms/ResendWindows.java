@@ -48,7 +48,7 @@ final class ResendWindows {
     /** Gives the account a window, unless it has one. */
     void open(int slot) {
         if (window(slot) == Pool.NONE) {
-            accounts.set(slot, Accounts.WINDOW, windows.allocate());
+            accounts.setInt(slot, Accounts.WINDOW, windows.allocate());
         }
     }
 
@@ -77,7 +77,7 @@ final class ResendWindows {
     }
 
     private int window(int slot) {
-        return (int) accounts.get(slot, Accounts.WINDOW);
+        return accounts.getInt(slot, Accounts.WINDOW);
     }
 
     private static int contentField(long number) {

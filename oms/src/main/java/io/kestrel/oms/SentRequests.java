@@ -84,6 +84,17 @@ final class SentRequests {
         return queues.get(group * QUEUE_WORDS + WAITING);
     }
 
+    /** Lists as many of the oldest {@code limit} waiting entries as fit, and returns how many. */
+    int peekWaiting(int group, int[] into, int limit) {
+        int count = Math.min(limit, into.length);
+        int entry = (int) queues.get(group * QUEUE_WORDS + FIRST_WAITING);
+        for (int at = 0; at < count; at++) {
+            into[at] = entry;
+            entry = next(entry);
+        }
+        return count;
+    }
+
     /** Gives the oldest waiting entry its sequence, and returns it. */
     int answerNext(int group, long sequence) {
         int queue = group * QUEUE_WORDS;

@@ -107,7 +107,7 @@ final class Sessions {
     }
 
     private void expel(int slot, Outcome cause) {
-        int account = (int) accounts.detail(slot, Accounts.ID);
+        int account = accounts.getInt(slot, Accounts.ID);
         reporter.shutOut(Kind.SESSION_ENDED, account, accounts.detail(slot, Accounts.TOKEN), cause);
         end(slot);
     }

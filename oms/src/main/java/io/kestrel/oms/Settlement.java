@@ -7,6 +7,7 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Trade;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
+import java.util.Arrays;
 
 /**
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
@@ -26,7 +27,8 @@ final class Settlement {
     private final Outbox trades;
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
-    private final Result next = new Result();
+    private final Result[] next = new Result[Lookahead.MESSAGES];
+    private final Lookahead lookahead;
     private final Trade trade = new Trade();
 
     Settlement(OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
@@ -38,6 +40,8 @@ final class Settlement {
         this.matching = matching;
         this.reporter = reporter;
         this.trades = trades;
+        lookahead = new Lookahead(state);
+        Arrays.setAll(next, unused -> new Result());
     }
 
     /** Returns false if the block must wait for a receipt, so that an answer always precedes its executions. */
@@ -48,12 +52,14 @@ final class Settlement {
         }
         long resultId = block.after().id();
         messages.wrap(block.messages());
-        while (messages.nextMessage(message)) {
-            resultId++;
-            if (decode(next)) {
-                apply(group, resultId, next);
-            } else {
-                venue.count(Venue.STRAY_RESULTS);
+        while (messages.remaining() > 0) {
+            int count = 0;
+            while (count < next.length && messages.nextMessage(message)) {
+                decode(next[count++]);
+            }
+            lookahead.beforeResults(next, count);
+            for (int at = 0; at < count; at++) {
+                apply(group, ++resultId, next[at]);
             }
         }
         sent.advanceTo(group, lastSequence);
@@ -65,21 +71,25 @@ final class Settlement {
         for (messages.wrap(block.messages()); messages.remaining() > 0; ) {
             any = messages.nextMessage(message);
         }
-        return any && decode(next) ? next.sequence : 0;
+        return any ? decode(next[0]).sequence : 0;
     }
 
-    private boolean decode(Result into) {
+    /** What does not decode becomes a result for account 0, which no group has. */
+    private Result decode(Result into) {
         try {
-            into.read(message);
-            return true;
+            return into.read(message);
         } catch (MalformedException e) {
-            return false;
+            into.account = 0;
+            into.sequence = 0;
+            return into;
         }
     }
 
     private void apply(int group, long resultId, Result result) {
         int slot = accounts.slot(result.account);
-        if (result.kind == Result.Kind.FILL) {
+        if (result.account == 0) {
+            venue.count(Venue.STRAY_RESULTS);
+        } else if (result.kind == Result.Kind.FILL) {
             if (slot != Pool.NONE && settle(slot, result, false)) {
                 emitTrade(group, resultId, result);
             }
