@@ -51,6 +51,7 @@ final class Leader implements Role {
             Progress follower = followers.get(name);
             if (follower != null) {
                 follower.vouched = voter.incarnation();
+                follower.standing = voter;
             }
         });
     }
