@@ -77,8 +77,9 @@ final class Log {
         return positionIn(segmentOf(index), index);
     }
 
+    /** While a snapshot is being installed, the applied index is beyond the log. */
     long bytesAfter(long index) {
-        return endPosition() - position(index);
+        return index >= lastIndex() ? 0 : endPosition() - position(index);
     }
 
     /** The last index up to {@code index} whose term is at most {@code term}; below the base if none is held. */
