@@ -88,7 +88,11 @@ public final class GroupLink {
         members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
     }
 
+    /** The link to the old leader is closed, or it could lead again and answer what was sent to it before. */
     private void follow(@Nullable Link link) {
+        if (leader != null && !leader.equals(link)) {
+            leader.close();
+        }
         leader = link;
         listener.onLeaderChange();
     }
