@@ -51,6 +51,12 @@ public final class Buffers implements Outboxes {
 
     /** Called once, after the snapshot is restored and before the log is replayed. */
     public void adoptFiles() throws IOException {
+        for (TrimNote note : files.trimNotes()) {
+            MessageBuffer buffer = byName.get(note.stream());
+            if (buffer == null || !buffer.adopt(note)) {
+                files.delete(note);
+            }
+        }
         for (Page page : files.list()) {
             MessageBuffer buffer = byName.get(page.stream);
             if (buffer == null || !buffer.adopt(page)) {
@@ -77,8 +83,7 @@ public final class Buffers implements Outboxes {
     void mark() {
         marks.clear();
         for (MessageBuffer buffer : all()) {
-            buffer.seal();
-            marks.put(buffer.name(), buffer.lastId());
+            marks.put(buffer.name(), buffer.mark());
         }
     }
 

@@ -46,9 +46,13 @@ public final class MessageBuffer implements Outbox {
 
     private Position trimmed = Position.START;
 
-    /** A trim that a peer has applied and this node has yet to reach in the log. */
+    /** A trim that a peer or an earlier run has applied, and that this node has yet to reach in the log. */
     private long peerTrimmedId;
 
+    /** Where the newest snapshot ends. Replay would not bring back the messages up to here. */
+    private long markedId;
+
+    private TrimNote trimNote;
     private boolean mayHaveHoles;
     private long diskReads;
     private long peerReads;
@@ -57,6 +61,7 @@ public final class MessageBuffer implements Outbox {
         this.name = name;
         this.files = files;
         this.log = log;
+        this.trimNote = new TrimNote(name, 0);
         this.pageBytes = pageBytes;
         this.ringPages = Math.max(1, ringBytes / pageBytes);
     }
@@ -161,8 +166,23 @@ public final class MessageBuffer implements Outbox {
         openAfter = newLast;
         summed = newLast;
         lastId = newLast.id();
+        markedId = lastId;
         mayHaveHoles = true;
         trim(newTrimmed);
+    }
+
+    /** Ends the open page for a snapshot, and returns the last ID. */
+    long mark() {
+        seal();
+        markedId = lastId;
+        dropTrimmed();
+        return markedId;
+    }
+
+    /** Takes in a note found at start-up. Returns whether its file is still in use. */
+    boolean adopt(TrimNote note) {
+        onPeerTrimmed(note.id());
+        return note.equals(trimNote);
     }
 
     /** Takes a file found at start-up, unless it is trimmed, overlaps another, or will be made again by replay. */
@@ -309,6 +329,12 @@ public final class MessageBuffer implements Outbox {
     }
 
     private void dropTrimmed() {
+        if (Math.min(trimmedId(), markedId) > trimNote.id()) {
+            TrimNote outdated = trimNote;
+            trimNote = new TrimNote(name, trimmedId());
+            files.write(trimNote);
+            files.delete(outdated);
+        }
         while (!pages.isEmpty() && pages.firstEntry().getValue().lastId <= trimmedId()) {
             drop(pages.firstEntry().getValue());
         }

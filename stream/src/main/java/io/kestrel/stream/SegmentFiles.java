@@ -39,6 +39,28 @@ final class SegmentFiles {
         return disk.list().stream().map(Page::ofFile).filter(Objects::nonNull).toList();
     }
 
+    /** The trims that were recorded before this process started. */
+    List<TrimNote> trimNotes() throws IOException {
+        return disk.list().stream()
+                .map(TrimNote::ofFile)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The note is durable before any deletion that is asked for later. */
+    void write(TrimNote note) {
+        writer.run(
+                () -> {
+                    disk.create(note.file()).close();
+                    disk.syncFolder();
+                },
+                () -> {});
+    }
+
+    void delete(TrimNote note) {
+        writer.run(() -> disk.delete(note.file()), () -> {});
+    }
+
     /** Writes without syncing: most segments are trimmed before any snapshot needs them. */
     void write(Page page, Block block, Runnable done) {
         writer.run(
