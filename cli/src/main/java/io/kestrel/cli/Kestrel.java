@@ -77,6 +77,7 @@ public final class Kestrel {
             PlayerCommand.class,
             CheckCommand.class,
             VerifyCommand.class,
+            SimulateCommand.class,
             CommandLine.HelpCommand.class);
 
     private Kestrel() {}

@@ -6,7 +6,7 @@ import io.kestrel.protocol.Tag;
 import org.agrona.DirectBuffer;
 
 /** What the members of a group say to each other. A reply goes back on the link that the request came by. */
-sealed interface PeerMessage {
+public sealed interface PeerMessage {
     Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
     /** Opens a link, so that a node at a wrong address is noticed and a moved one is found. */

@@ -29,6 +29,7 @@ public final class Host {
     private Predicate<Throwable> expectedStops = failure -> false;
     private Runnable onStop = () -> {};
     private boolean powered = true;
+    private long awakeSinceNs;
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
     private int writesUntilHalt;
@@ -63,6 +64,11 @@ public final class Host {
         return process != null && process.isPaused();
     }
 
+    /** How long the process has been running without a freeze. */
+    public long awakeForNs() {
+        return world.nowNs() - awakeSinceNs;
+    }
+
     /** Runs after each stop, whatever its cause. */
     public void onStop(Runnable action) {
         onStop = action;
@@ -77,6 +83,7 @@ public final class Host {
     public void start() {
         if (process == null) {
             note("starts");
+            awakeSinceNs = world.nowNs();
             powered = true;
             SimProcess started = new SimProcess(world, this);
             process = started;
@@ -122,6 +129,7 @@ public final class Host {
     public void resume() {
         if (process != null && process.isPaused()) {
             note("wakes");
+            awakeSinceNs = world.nowNs();
             process.setPaused(false);
         }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 public final class SimDisk {
     private static final long CAPACITY_BYTES = 1L << 40;
     private static final long SHORTEST_LATENCY_NS = 50 * World.MICROS;
+    private static final long SLOW_LATENCY_NS = 150 * World.MILLIS;
 
     /** A copy of a whole disk, to be put back later or elsewhere. */
     public static final class Backup {
@@ -26,6 +27,7 @@ public final class SimDisk {
     private final Host host;
     private Folder root = new Folder();
     private long longestLatencyNs = World.MILLIS;
+    private boolean slow;
     private boolean stuck;
     private boolean full;
     private boolean nextSyncFails;
@@ -41,6 +43,11 @@ public final class SimDisk {
 
     public void setLongestLatencyNs(long latencyNs) {
         longestLatencyNs = latencyNs;
+    }
+
+    public void setSlow(boolean slow) {
+        host.note(slow ? "has a slow disk" : "has a quick disk again");
+        this.slow = slow;
     }
 
     /** While a disk is stuck, its host's workers finish nothing. */
@@ -103,7 +110,7 @@ public final class SimDisk {
     }
 
     long drawLatencyNs() {
-        return world.random().nextLong(SHORTEST_LATENCY_NS, longestLatencyNs);
+        return world.random().nextLong(SHORTEST_LATENCY_NS, slow ? SLOW_LATENCY_NS : longestLatencyNs);
     }
 
     boolean isStuck() {

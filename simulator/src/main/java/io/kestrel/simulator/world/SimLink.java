@@ -65,6 +65,15 @@ public final class SimLink implements Link {
         return link;
     }
 
+    public Host local() {
+        return process.host();
+    }
+
+    /** The other end, once the connection has been accepted. */
+    public SimLink peer() {
+        return requireNonNull(peer);
+    }
+
     public Host remote() {
         return remote;
     }
@@ -99,7 +108,7 @@ public final class SimLink implements Link {
         if (state == State.OPEN) {
             byte[] copy = new byte[length];
             frame.getBytes(offset, copy);
-            world.trace().sent(process.host(), remote, copy);
+            world.trace().sent(this, copy);
             if (unflushed.isEmpty()) {
                 process.flushAfterTurn(this);
             }
@@ -133,7 +142,7 @@ public final class SimLink implements Link {
         if (!unflushed.isEmpty()) {
             long delayNs = world.network().drawDelayNs();
             for (byte[] frame : unflushed) {
-                out.carry(delayNs, frame.length, () -> requireNonNull(peer).onArrival(frame));
+                out.carry(delayNs, frame.length, () -> peer().onArrival(frame));
             }
             unflushed.clear();
             unflushedBytes = 0;
@@ -197,8 +206,10 @@ public final class SimLink implements Link {
         if (frame.length > port.maxFrameBytes()) {
             throw new IllegalStateException(remote + " sent a frame of " + frame.length + " bytes");
         }
+        DirectBuffer buffer = new UnsafeBuffer(frame);
+        world.trace().received(this, buffer);
         try {
-            port.listener().onFrame(this, new UnsafeBuffer(frame));
+            port.listener().onFrame(this, buffer);
         } catch (MalformedException e) {
             process.log("malformed frame from " + remote + ": " + e.getMessage());
             closeBecause(String.valueOf(e.getMessage()));

@@ -32,17 +32,15 @@ public final class SimNetwork {
         socketBufferBytes = bytes;
     }
 
-    /** Holds everything that one host sends to another. The other direction still works. */
-    public void cut(Host from, Host to) {
-        if (!from.equals(to) && cuts.add(new Route(from, to))) {
-            from.note("cannot reach " + to);
-        }
+    /** Holds everything that some hosts send to others. The other direction still works. */
+    public void cut(List<Host> from, List<Host> to) {
+        world.trace().event("network", "* is cut from " + from + " to " + to);
+        cuts.addAll(routes(from, to));
     }
 
-    public void mend(Host from, Host to) {
-        if (cuts.remove(new Route(from, to))) {
-            from.note("can reach " + to + " again");
-        }
+    public void mend(List<Host> from, List<Host> to) {
+        world.trace().event("network", "* is mended from " + from + " to " + to);
+        routes(from, to).forEach(cuts::remove);
     }
 
     public void mendAll() {
@@ -77,5 +75,11 @@ public final class SimNetwork {
         return hiccupChance > 0 && world.chance(hiccupChance)
                 ? world.spread(World.MILLIS, 50 * World.MILLIS)
                 : world.random().nextLong(SHORTEST_DELAY_NS, longestDelayNs);
+    }
+
+    private static List<Route> routes(List<Host> from, List<Host> to) {
+        return from.stream()
+                .flatMap(sender -> to.stream().map(receiver -> new Route(sender, receiver)))
+                .toList();
     }
 }

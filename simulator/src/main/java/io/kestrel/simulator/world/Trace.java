@@ -14,15 +14,16 @@ public final class Trace {
         void onEvent(String host, String event);
     }
 
-    /** Sees a frame, which is valid only during the call. */
+    /** Sees a frame at one end of a connection. The frame is valid only during the call. */
     @FunctionalInterface
     public interface FrameListener {
-        void onFrame(Host from, Host to, DirectBuffer frame);
+        void onFrame(SimLink link, DirectBuffer frame);
     }
 
     private final World world;
     private final List<EventListener> eventListeners = new ArrayList<>();
     private final List<FrameListener> sendListeners = new ArrayList<>();
+    private final List<FrameListener> receiveListeners = new ArrayList<>();
     private final CRC32C crc = new CRC32C();
     private long hash;
 
@@ -44,6 +45,11 @@ public final class Trace {
         sendListeners.add(listener);
     }
 
+    /** Shows each frame just before its receiver sees it. */
+    public void onReceive(FrameListener listener) {
+        receiveListeners.add(listener);
+    }
+
     public void event(String host, String event) {
         mix(31L * host.hashCode() + event.hashCode());
         for (EventListener listener : eventListeners) {
@@ -51,12 +57,20 @@ public final class Trace {
         }
     }
 
-    void sent(Host from, Host to, byte[] frame) {
+    void received(SimLink link, DirectBuffer frame) {
+        for (FrameListener listener : receiveListeners) {
+            listener.onFrame(link, frame);
+        }
+    }
+
+    void sent(SimLink link, byte[] frame) {
         crc.reset();
         crc.update(frame);
-        mix(crc.getValue() << 16 | (long) from.index() << 8 | to.index());
+        mix(crc.getValue() << 16
+                | (long) link.local().index() << 8
+                | link.remote().index());
         for (FrameListener listener : sendListeners) {
-            listener.onFrame(from, to, new UnsafeBuffer(frame));
+            listener.onFrame(link, new UnsafeBuffer(frame));
         }
     }
 

@@ -39,7 +39,7 @@ class SimNetworkTest {
     @Test
     void aOneWayCutHoldsFramesUntilItIsMended() {
         connect();
-        world.network().cut(client, server);
+        world.network().cut(List.of(client), List.of(server));
         sendFrames();
         assertThat(serverSide.frames).isEmpty();
 

@@ -1,0 +1,67 @@
+package io.kestrel.simulator;
+
+import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.fault.Nemesis;
+import io.kestrel.simulator.world.World;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One seed: open a random exchange, trade through random faults, heal, trade again and audit. */
+public final class Simulation {
+    private static final int MOST_UNANSWERED = 200;
+
+    /**
+     * How a seed ended.
+     *
+     * @param hash equal for two runs only if every frame and event had the same content and time
+     */
+    public record Verdict(
+            long seed, Optional<Throwable> failure, Set<Situation> reached, long hash, long simulatedNs) {}
+
+    private Simulation() {}
+
+    public static Verdict run(long seed) {
+        return run(seed, exchange -> {});
+    }
+
+    /** {@code observer} may add listeners before anything runs. */
+    public static Verdict run(long seed, Consumer<Exchange> observer) {
+        World world = new World(seed);
+        Set<Situation> reached = EnumSet.noneOf(Situation.class);
+        Optional<Throwable> failure = Optional.empty();
+        try {
+            Exchange exchange = new Exchange(world, Shape.draw(world));
+            Situation.watch(exchange, reached);
+            observer.accept(exchange);
+            play(exchange);
+        } catch (AssertionError | RuntimeException | StackOverflowError e) {
+            failure = Optional.of(e);
+        }
+        return new Verdict(seed, failure, reached, world.trace().hash(), world.nowNs());
+    }
+
+    private static void play(Exchange exchange) {
+        World world = exchange.world();
+        world.trace().event("exchange", "* " + exchange.shape());
+        exchange.open();
+        Nemesis nemesis = new Nemesis(exchange);
+        nemesis.start();
+        long meanGapNs = world.spread(5 * World.MILLIS, 40 * World.MILLIS);
+        long endNs = world.nowNs() + world.random().nextLong(World.SECONDS, 5 * World.SECONDS);
+        while (world.nowNs() < endNs) {
+            if (exchange.traders().unanswered() < MOST_UNANSWERED) {
+                exchange.traders().send((int) world.spread(1, world.chance(0.05) ? MOST_UNANSWERED : 8));
+            }
+            if (world.chance(0.03)) {
+                exchange.topUp();
+            }
+            world.runFor(world.random().nextLong(2 * meanGapNs));
+        }
+        nemesis.heal();
+        exchange.awaitTrading();
+        exchange.drainAndAudit();
+    }
+}

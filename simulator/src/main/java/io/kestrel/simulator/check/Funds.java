@@ -1,0 +1,57 @@
+package io.kestrel.simulator.check;
+
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Trade;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What every account should hold, worked out from deposits, fills and open orders alone. */
+public final class Funds {
+    private static final int QUOTE = 0;
+
+    private record Holding(int account, int asset) {}
+
+    private final Map<Holding, Long> totals = new HashMap<>();
+    private final Map<Holding, Long> frozen = new HashMap<>();
+
+    void deposit(int account, int asset, long amount) {
+        totals.merge(new Holding(account, asset), amount, Math::addExact);
+    }
+
+    void settle(Trade trade) {
+        deposit(trade.buyer, QUOTE, -trade.price * trade.quantity);
+        deposit(trade.seller, QUOTE, trade.price * trade.quantity);
+        deposit(trade.buyer, trade.instrument, trade.quantity);
+        deposit(trade.seller, trade.instrument, -trade.quantity);
+    }
+
+    void freezeFor(Request order, long openLots) {
+        if (openLots > 0) {
+            frozen.merge(
+                    new Holding(order.account, order.buy ? QUOTE : order.instrument),
+                    order.buy ? order.price * openLots : openLots,
+                    Math::addExact);
+        }
+    }
+
+    List<OmsReply.Balance> balances() {
+        List<OmsReply.Balance> balances = new ArrayList<>();
+        totals.forEach((holding, total) -> {
+            long held = frozen.getOrDefault(holding, 0L);
+            balances.add(new OmsReply.Balance(holding.account(), holding.asset(), total - held, held));
+        });
+        return comparable(balances);
+    }
+
+    /** In order, and without the empty holdings, which may or may not be listed. */
+    static List<OmsReply.Balance> comparable(List<OmsReply.Balance> balances) {
+        return balances.stream()
+                .filter(balance -> balance.available() != 0 || balance.frozen() != 0)
+                .sorted(Comparator.comparingInt(OmsReply.Balance::account).thenComparingInt(OmsReply.Balance::asset))
+                .toList();
+    }
+}

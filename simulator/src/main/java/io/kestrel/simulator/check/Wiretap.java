@@ -1,0 +1,105 @@
+package io.kestrel.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.simulator.check.Violation.Rule;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimLink;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** Reads what replicas and their clients say to each other, and checks every block, tail and claim of leadership. */
+public final class Wiretap {
+    /** Hears the decoded messages. */
+    @FunctionalInterface
+    public interface Listener {
+        void onSend(SimLink link, NodeMessage message);
+    }
+
+    /** A number that means something only on one link: a subscription's, or that of an attempt on a stream. */
+    private record OnLink(SimLink link, String stream, long number) {}
+
+    private record Reading(String stream, long afterId, long lastId) {}
+
+    private final Map<Host, String> groups;
+    private final Map<String, StreamRecord> streams = new HashMap<>();
+    private final Map<String, FenceRecord> fences = new HashMap<>();
+    private final Map<OnLink, Long> termOfAttempt = new HashMap<>();
+    private final Map<OnLink, Reading> readings = new HashMap<>();
+    private final Map<String, Host> leaders = new HashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+
+    /** Taps the links that have a replica at either end. {@code groups} gives each replica's group. */
+    public Wiretap(World world, Map<Host, String> groups) {
+        this.groups = groups;
+        world.trace().onSend(this::onFrame);
+    }
+
+    public StreamRecord stream(String name) {
+        return streams.computeIfAbsent(name, StreamRecord::new);
+    }
+
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    private void onFrame(SimLink link, DirectBuffer frame) {
+        if (frame.getByte(0) >= NodeMessage.FIRST_TAG
+                && (groups.containsKey(link.local()) || groups.containsKey(link.remote()))) {
+            NodeMessage message = NodeMessage.CODEC.decode(frame);
+            for (Listener listener : listeners) {
+                listener.onSend(link, message);
+            }
+            check(link, message);
+        }
+    }
+
+    private void check(SimLink link, NodeMessage message) {
+        String sender = link.local().name();
+        if (message instanceof NodeMessage.Fence fence) {
+            termOfAttempt.put(
+                    new OnLink(link.peer(), fence.stream(), fence.attempt()),
+                    fence.epoch().term());
+        } else if (message instanceof NodeMessage.Append append) {
+            stream(append.stream()).see(sender, append.block());
+        } else if (message instanceof NodeMessage.Tail tail) {
+            stream(tail.stream()).see(sender, tail.tail());
+            Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));
+            if (term == null) {
+                throw new Violation(Rule.FENCING, sender + " sent " + tail + " to a publisher that never fenced");
+            }
+            fences.computeIfAbsent(tail.stream() + " at " + groups.get(link.local()), FenceRecord::new)
+                    .onTail(term, tail.tail().id());
+        } else if (message instanceof NodeMessage.Subscribe subscribe) {
+            readings.put(
+                    new OnLink(link.peer(), "", subscribe.subscription()),
+                    new Reading(subscribe.stream(), subscribe.afterId(), subscribe.lastId()));
+        } else if (message instanceof NodeMessage.Messages messages) {
+            onMessages(sender, new OnLink(link, "", messages.subscription()), messages.block());
+        } else if (message instanceof NodeMessage.Leadership claim && claim.leading()) {
+            String term = "term " + claim.term() + " of " + groups.get(link.local());
+            Host rival = leaders.put(term, link.local());
+            if (rival != null && !rival.equals(link.local())) {
+                throw new Violation(Rule.ONE_LEADER_A_TERM, sender + " and " + rival + " have both led " + term);
+            }
+        }
+    }
+
+    private void onMessages(String sender, OnLink subscription, Block block) {
+        Reading reading = requireNonNull(readings.get(subscription));
+        if (block.after().id() != reading.afterId() || block.last().id() > reading.lastId()) {
+            throw new Violation(
+                    Rule.WHOLE_RANGES,
+                    sender + " answered " + reading + " with the IDs after "
+                            + block.after().id() + " through " + block.last().id());
+        }
+        stream(reading.stream()).see(sender, block);
+        readings.put(subscription, new Reading(reading.stream(), block.last().id(), reading.lastId()));
+    }
+}

@@ -1,0 +1,268 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.gateway.Gateway;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Streams;
+import io.kestrel.simulator.check.AccountRecord;
+import io.kestrel.simulator.check.Audit;
+import io.kestrel.simulator.check.Violation;
+import io.kestrel.simulator.check.Violation.Rule;
+import io.kestrel.simulator.check.Wiretap;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A whole exchange in one world, with its promises checked as it runs. Scenarios and random faults both drive it. */
+public final class Exchange {
+    /** Simulated time for anything that a healthy exchange is asked to do. */
+    private static final long PATIENCE_NS = 20 * World.SECONDS;
+
+    private static final long POLL_NS = 10 * World.MILLIS;
+    private static final long RICH = 1_000_000_000;
+
+    private final World world;
+    private final Shape shape;
+    private final Map<String, Group> groups = new LinkedHashMap<>();
+    private final List<Replica> replicas = new ArrayList<>();
+    private final List<Host> gateways = new ArrayList<>();
+    private final List<OmsChange.Movement> deposits = new ArrayList<>();
+    private final Wiretap wiretap;
+    private final Traders traders;
+    private final Settlement settlement;
+    private final Operator operator;
+    private final ReplicaWatch watch;
+
+    /** Creates the hosts and formats their disks. Nothing runs until {@link #open}. */
+    public Exchange(World world, Shape shape) {
+        this.world = world;
+        this.shape = shape;
+        ClusterConfig config = shape.config("simulated");
+        for (NodeConfig node : config.nodes()) {
+            if (node.isReplica()) {
+                Replica replica = new Replica(world, config, node);
+                replicas.add(replica);
+                groups.computeIfAbsent(node.group(), name -> new Group(name, new ArrayList<>()))
+                        .replicas()
+                        .add(replica);
+            } else {
+                Key key = Keys.of(Scope.NODE, node.name());
+                gateways.add(world.addHost(
+                        node.name(), (platform, disk, scratchpad) -> new Gateway(platform, config, node.name(), key)));
+            }
+        }
+        wiretap = new Wiretap(world, replicas.stream().collect(Collectors.toMap(Replica::host, Replica::group)));
+        traders = new Traders(world, config);
+        settlement = new Settlement(world, config, shape.busStreams());
+        operator = new Operator(world, config);
+        watch = new ReplicaWatch(world, replicas, wiretap, settlement, shape.tuning());
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Group group(String name) {
+        return requireNonNull(groups.get(name), name);
+    }
+
+    public List<Group> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    public List<Replica> replicas() {
+        return replicas;
+    }
+
+    public List<Host> gateways() {
+        return gateways;
+    }
+
+    public Traders traders() {
+        return traders;
+    }
+
+    public Settlement settlement() {
+        return settlement;
+    }
+
+    public Operator operator() {
+        return operator;
+    }
+
+    public Wiretap wiretap() {
+        return wiretap;
+    }
+
+    /** Shows each running replica's status many times a second. */
+    public void onSample(Consumer<NodeStatus> listener) {
+        watch.onSample(listener);
+    }
+
+    /** Starts every process, and sets the venue up as {@code kestrel up} does. Account 1 is often short of funds. */
+    public void open() {
+        replicas.forEach(replica -> replica.host().start());
+        operator.host().start();
+        for (String stream : shape.busStreams()) {
+            operator.register(stream, Settlement.NAME);
+            if (Streams.kind(stream).equals("results")) {
+                forEachOms(oms -> operator.register(stream, "oms-" + oms));
+            }
+        }
+        await("the consumers are registered", operator::isIdle);
+        List<Instrument> instruments = IntStream.rangeClosed(1, Shape.INSTRUMENTS)
+                .mapToObj(id -> new Instrument(id, "I" + id, "1", "1", (id - 1) % shape.matchingGroups() + 1))
+                .toList();
+        forEachOms(oms -> {
+            operator.change(oms, new OmsChange.SetSupplyCap(Long.MAX_VALUE / shape.omsGroups()));
+            operator.change(oms, new OmsChange.ListInstruments(instruments));
+            operator.change(oms, new OmsChange.AddAccounts(new AccountRange(oms, Shape.ACCOUNTS, shape.omsGroups())));
+        });
+        await("the venue is set up", operator::isIdle);
+        for (int account = 1; account <= Shape.ACCOUNTS; account++) {
+            for (int asset = 0; asset <= Shape.INSTRUMENTS; asset++) {
+                deposit(account, asset, account > 1 ? RICH : asset == 0 ? 3_000 : 30);
+            }
+        }
+        await("the accounts are funded", operator::isIdle);
+        world.hosts().forEach(Host::start);
+    }
+
+    /** Starts a deposit to the account that is short of funds. It is resent until it is answered. */
+    public void topUp() {
+        deposit(
+                1,
+                world.random().nextInt(Shape.INSTRUMENTS + 1),
+                1 + world.random().nextInt(100));
+    }
+
+    /** A freshly formatted disk of the same node in another cluster. */
+    public SimDisk.Backup diskOfAnotherCluster(Replica replica) {
+        Host stranger = new World(0).addHost(replica.name(), (platform, disk, scratchpad) -> {});
+        Replica.format(shape.config("another"), stranger);
+        return stranger.disk().backup();
+    }
+
+    /** Sends requests a few at a time, and returns once all are answered. */
+    public void trade(int requests) {
+        for (int left = requests; left > 0; left -= 5) {
+            traders.send(Math.min(left, 5));
+            world.runFor(2 * World.MILLIS);
+        }
+        await("every request is answered", () -> traders.unanswered() == 0);
+    }
+
+    /** Sends requests until no refusal shows that a stream is still near its budget. */
+    public void awaitTrading() {
+        await("the venue takes new orders", () -> {
+            long refusals = traders.pressureRefusals();
+            trade(20);
+            return traders.pressureRefusals() == refusals;
+        });
+    }
+
+    public Replica awaitLeader(Group group) {
+        await(group.name() + " has a leader", () -> group.leader().isPresent());
+        return group.leader().orElseThrow();
+    }
+
+    /** Runs until the condition holds, and fails with every node's status if it does not in good time. */
+    public void await(String what, BooleanSupplier condition) {
+        for (long endNs = world.nowNs() + PATIENCE_NS; !condition.getAsBoolean(); world.runFor(POLL_NS)) {
+            if (world.nowNs() >= endNs) {
+                replicas.forEach(replica -> world.trace()
+                        .event(
+                                replica.name(),
+                                replica.status().map(NodeStatus::toString).orElse("is down")));
+                throw new Violation(Rule.PROGRESS, "waited in vain until " + what);
+            }
+        }
+    }
+
+    /** Waits until everything sent has had all its effects, then checks them all. Every process must be running. */
+    public void drainAndAudit() {
+        await("every request and deposit is answered", () -> traders.unanswered() == 0 && operator.isIdle());
+        await("every replica is level and every stream is consumed", this::isDrained);
+        watch.sample();
+        List<OmsReply.Balance> balances = new ArrayList<>();
+        List<OmsReply.Account> accounts = new ArrayList<>();
+        forEachOms(oms -> {
+            operator.callOms(
+                    oms, OmsCall.GetBalances.all(), OmsReply.Balances.class, page -> balances.addAll(page.balances()));
+            operator.callOms(
+                    oms, new OmsCall.GetAccounts(0), OmsReply.Accounts.class, page -> accounts.addAll(page.accounts()));
+        });
+        await("the balances are read", operator::isIdle);
+        List<AccountRecord> records = traders.records();
+        await(
+                "every report has arrived",
+                () -> accounts.stream()
+                        .allMatch(account -> records.get(account.account() - 1).lastReport() == account.lastReport()));
+        new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
+    }
+
+    private boolean isDrained() {
+        if (!groups.values().stream().allMatch(Group::isLevel)) {
+            return false;
+        }
+        List<NodeStatus> leaders = groups.values().stream()
+                .map(group -> group.leader().flatMap(Replica::status).orElseThrow())
+                .toList();
+        List<NodeStatus.Input> inputs =
+                leaders.stream().flatMap(status -> status.inputs().stream()).toList();
+        return leaders.stream()
+                .flatMap(status -> status.outputs().stream())
+                .allMatch(output -> isConsumed(output, inputs));
+    }
+
+    private boolean isConsumed(NodeStatus.Output output, List<NodeStatus.Input> inputs) {
+        String stream = output.name();
+        int readingGroups = switch (Streams.kind(stream)) {
+            case "orders", "trades" -> 1;
+            case "receipts" -> shape.omsGroups();
+            case "results" -> shape.omsGroups() + 1;
+            default -> 0;
+        };
+        long finished = inputs.stream()
+                .filter(input -> input.name().equals(stream) && input.tail().equals(output.last()))
+                .count();
+        boolean settled = !shape.busStreams().contains(stream)
+                || settlement.committedId(stream) == output.last().id();
+        return output.last().id() == 0 || (finished == readingGroups && settled);
+    }
+
+    private void deposit(int account, int asset, long amount) {
+        OmsChange.Movement movement = new OmsChange.Movement(account, asset, amount);
+        deposits.add(movement);
+        operator.change(
+                (account - 1) % shape.omsGroups() + 1,
+                new OmsChange.Transfer("deposit-" + deposits.size(), List.of(movement)));
+    }
+
+    private void forEachOms(IntConsumer action) {
+        IntStream.rangeClosed(1, shape.omsGroups()).forEach(action);
+    }
+}

@@ -1,0 +1,127 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.Caller;
+import io.kestrel.client.NodeConnection;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Position;
+import io.kestrel.simulator.check.Violation;
+import io.kestrel.simulator.check.Violation.Rule;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Does what the command line does: calls to groups, and control requests and range reads to single nodes. */
+public final class Operator {
+    private static final Key KEY = Keys.of(Scope.ADMIN, "operator");
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private record Errand(NodeConnection connection, CompletableFuture<?> outcome) {}
+
+    private final ClusterConfig config;
+    private final Host host;
+    private final Map<String, Caller> callers = new TreeMap<>();
+    private final List<Errand> errands = new ArrayList<>();
+    private @Nullable Platform platform;
+
+    Operator(World world, ClusterConfig config) {
+        this.config = config;
+        host = world.addHost("operator", (started, disk, scratchpad) -> {
+            platform = started;
+            started.add(this::poll);
+        });
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    /** The future fails if the node refuses, dies or stays silent. */
+    public CompletableFuture<Boolean> control(Replica replica, LongFunction<NodeMessage.Control> request) {
+        requireNonNull(platform).log("asks " + replica + " for " + request.apply(0));
+        return errand(replica, connection -> connection.control(request, PATIENCE));
+    }
+
+    /** Reads a range from one node's buffer. The wiretap checks what arrives. */
+    public CompletableFuture<Position> read(Replica replica, String stream, long afterId, long lastId) {
+        return errand(replica, connection -> connection.read(stream, afterId, lastId, PATIENCE, block -> {}));
+    }
+
+    boolean isIdle() {
+        return callers.values().stream().allMatch(caller -> caller.unanswered() == 0);
+    }
+
+    void register(String stream, String consumer) {
+        call(config.busOf(stream), false, BusCall.CODEC.encode(new BusCall.Register(stream, consumer)), body -> {});
+    }
+
+    void change(int omsGroup, OmsChange change) {
+        callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change), OmsReply.Done.class, done -> {});
+    }
+
+    <T extends OmsReply> void callOms(int omsGroup, OmsCall call, Class<T> expected, Consumer<T> then) {
+        call("oms-" + omsGroup, call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), body -> {
+            OmsReply reply = OmsReply.CODEC.decode(body);
+            if (!expected.isInstance(reply)) {
+                throw new Violation(Rule.PROGRESS, call + " got " + reply);
+            }
+            then.accept(expected.cast(reply));
+        });
+    }
+
+    private void call(String group, boolean query, DirectBuffer body, Consumer<DirectBuffer> then) {
+        Caller caller =
+                callers.computeIfAbsent(group, name -> new Caller(requireNonNull(platform), config.members(name), KEY));
+        caller.call(query, body, new Caller.Answer() {
+            @Override
+            public void onReply(DirectBuffer reply) {
+                then.accept(reply);
+            }
+
+            @Override
+            public void onRejected(String cause) {
+                throw new Violation(Rule.PROGRESS, group + " rejected a valid call: " + cause);
+            }
+        });
+    }
+
+    private <T> CompletableFuture<T> errand(Replica replica, Function<NodeConnection, CompletableFuture<T>> start) {
+        NodeConnection connection = new NodeConnection(requireNonNull(platform), replica.member(), KEY);
+        CompletableFuture<T> outcome = start.apply(connection);
+        errands.add(new Errand(connection, outcome));
+        return outcome;
+    }
+
+    private boolean poll(long nowNs) {
+        callers.values().forEach(caller -> caller.poll(nowNs));
+        for (Iterator<Errand> each = errands.iterator(); each.hasNext(); ) {
+            Errand errand = each.next();
+            errand.connection().poll(nowNs);
+            if (errand.outcome().isDone()) {
+                errand.connection().close();
+                each.remove();
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,75 @@
+package io.kestrel.simulator.exchange;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.node.Node;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a group: a production {@link Node} on a host of its own. */
+public final class Replica {
+    private final String group;
+    private final Member member;
+    private final Host host;
+    private @Nullable Node node;
+
+    Replica(World world, ClusterConfig config, NodeConfig self) {
+        group = self.group();
+        member = new Member(self.name(), self.address());
+        host = world.addHost(self.name(), (platform, disk, witness) -> {
+            node = null;
+            node = new Node(platform, config, self.name(), Keys.of(Scope.NODE, self.name()), disk, witness);
+        });
+        format(config, host);
+    }
+
+    public String name() {
+        return member.name();
+    }
+
+    public String group() {
+        return group;
+    }
+
+    public Member member() {
+        return member;
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    /** Looks straight into the process, so it works through partitions and freezes. Empty while the node is down. */
+    public Optional<NodeStatus> status() {
+        return host.isRunning() && node != null ? Optional.of(node.status()) : Optional.empty();
+    }
+
+    public boolean hasRole(String role) {
+        return status().filter(status -> status.role().equals(role)).isPresent();
+    }
+
+    /** Whether the node runs and may vote. */
+    public boolean isAdmitted() {
+        return status().isPresent() && !hasRole("recovering");
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    static void format(ClusterConfig config, Host host) {
+        try {
+            Node.format(config, host.name(), host.disk().root(), host.scratchpad());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

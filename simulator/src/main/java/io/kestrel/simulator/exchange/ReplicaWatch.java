@@ -1,0 +1,115 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.config.Tuning;
+import io.kestrel.platform.DutyCycle;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Streams;
+import io.kestrel.simulator.check.Violation;
+import io.kestrel.simulator.check.Violation.Rule;
+import io.kestrel.simulator.check.Wiretap;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The checks that need to look inside replicas: digests, trim points, and whom a publisher has heard from. */
+final class ReplicaWatch {
+    private static final long SAMPLE_EVERY_NS = 50 * World.MILLIS;
+    /** Election timeouts in which a leader must notice that it is alone. */
+    private static final int TIMEOUTS_TO_NOTICE = 3;
+
+    private record LogPoint(String group, long index) {}
+
+    private final World world;
+    private final Wiretap wiretap;
+    private final Settlement settlement;
+    private final long noticeNs;
+    private final Map<Host, Replica> replicas = new LinkedHashMap<>();
+    private final Map<Host, Map<String, Long>> heardNs = new HashMap<>();
+    private final Map<LogPoint, Long> digests = new HashMap<>();
+    private final List<Consumer<NodeStatus>> listeners = new ArrayList<>();
+
+    ReplicaWatch(World world, List<Replica> all, Wiretap wiretap, Settlement settlement, Tuning tuning) {
+        this.world = world;
+        this.wiretap = wiretap;
+        this.settlement = settlement;
+        this.noticeNs = TIMEOUTS_TO_NOTICE * tuning.electionTimeoutMs() * World.MILLIS + DutyCycle.TICK_NS;
+        all.forEach(replica -> replicas.put(replica.host(), replica));
+        world.trace()
+                .onReceive(
+                        (link, frame) -> heardBy(link.local()).put(link.remote().name(), world.nowNs()));
+        wiretap.listen((link, message) -> {
+            if (message instanceof NodeMessage.Append) {
+                requireQuorum(requireNonNull(replicas.get(link.local())));
+            }
+        });
+        sampleForever();
+    }
+
+    void onSample(Consumer<NodeStatus> listener) {
+        listeners.add(listener);
+    }
+
+    void sample() {
+        for (Replica replica : replicas.values()) {
+            replica.status().ifPresent(status -> {
+                listeners.forEach(listener -> listener.accept(status));
+                requireSameDigest(replica, status);
+                status.outputs().forEach(output -> check(replica, output));
+            });
+        }
+    }
+
+    private void sampleForever() {
+        sample();
+        world.after(SAMPLE_EVERY_NS, this::sampleForever);
+    }
+
+    private Map<String, Long> heardBy(Host host) {
+        return heardNs.computeIfAbsent(host, ignored -> new HashMap<>());
+    }
+
+    private void requireQuorum(Replica publisher) {
+        List<Member> members = publisher.status().orElseThrow().members();
+        Map<String, Long> heard = heardBy(publisher.host());
+        long inTouch = members.stream()
+                .filter(member -> member.equals(publisher.member())
+                        || world.nowNs() - heard.getOrDefault(member.name(), 0L) < noticeNs)
+                .count();
+        if (inTouch <= (members.size() - 1) / 2 && publisher.host().awakeForNs() > noticeNs) {
+            throw new Violation(
+                    Rule.CUT_OFF_LEADER_STOPS, publisher + " publishes, but last heard from others at " + heard);
+        }
+    }
+
+    private void requireSameDigest(Replica replica, NodeStatus status) {
+        Long known = digests.put(new LogPoint(replica.group(), status.appliedIndex()), status.digest());
+        if (known != null && known != status.digest()) {
+            throw new Violation(Rule.REPLICAS_AGREE, replica + " has another digest at index " + status.appliedIndex());
+        }
+    }
+
+    private void check(Replica replica, NodeStatus.Output output) {
+        String stream = output.name();
+        wiretap.stream(stream).see(replica.name(), output.last());
+        long unneededId = switch (Streams.kind(stream)) {
+            case "results", "trades" -> settlement.committedId(stream);
+            case "orders", "receipts" -> wiretap.stream(stream).lastId();
+            default -> output.last().id();
+        };
+        if (output.trimmed().id() > unneededId) {
+            throw new Violation(
+                    Rule.NEEDED_MESSAGES_SURVIVE,
+                    replica + " trimmed " + stream + " through ID "
+                            + output.trimmed().id() + ", past " + unneededId);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.kestrel.simulator.exchange;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Tuning;
+import io.kestrel.platform.Address;
+import io.kestrel.protocol.Streams;
+import io.kestrel.simulator.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** How large a simulated exchange is. */
+public record Shape(int replicas, int omsGroups, int matchingGroups, int busGroups, Tuning tuning) {
+    static final int GATEWAYS = 2;
+    static final int ACCOUNTS = 4;
+    static final int INSTRUMENTS = 3;
+    private static final long ELECTION_TIMEOUT_MS = 100;
+    private static final long AMPLE_BYTES = 1L << 30;
+
+    /** One group of each kind, with files so small that a few hundred orders roll, snapshot and trim them. */
+    public static Shape of(int replicas) {
+        return new Shape(
+                replicas,
+                1,
+                1,
+                1,
+                new Tuning(ELECTION_TIMEOUT_MS, 8 << 10, 8 << 10, 512, 1 << 10, 100, AMPLE_BYTES, AMPLE_BYTES));
+    }
+
+    public static Shape draw(World world) {
+        int segmentBytes = 512 << world.random().nextInt(3);
+        Tuning tuning = new Tuning(
+                ELECTION_TIMEOUT_MS,
+                8 << (10 + world.random().nextInt(2)),
+                world.spread(1 << 10, 64 << 10),
+                segmentBytes,
+                (long) segmentBytes << world.random().nextInt(1, 4),
+                world.spread(10, 1_000),
+                world.chance(0.2) ? world.spread(6L * segmentBytes, 16L * segmentBytes) : AMPLE_BYTES,
+                world.chance(0.2) ? world.spread(4L * segmentBytes, 16L * segmentBytes) : AMPLE_BYTES);
+        boolean wide = world.chance(0.15);
+        return new Shape(
+                world.chance(0.25) ? 5 : 3, groups(world, wide), groups(world, wide), groups(world, wide), tuning);
+    }
+
+    public Shape withTuning(Tuning other) {
+        return new Shape(replicas, omsGroups, matchingGroups, busGroups, other);
+    }
+
+    /** The streams that the bus carries. */
+    List<String> busStreams() {
+        return Stream.concat(
+                        IntStream.rangeClosed(1, matchingGroups).mapToObj(Streams::results),
+                        IntStream.rangeClosed(1, omsGroups).mapToObj(Streams::trades))
+                .toList();
+    }
+
+    ClusterConfig config(String clusterId) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        addGroups(nodes, "oms", omsGroups);
+        addGroups(nodes, "matching", matchingGroups);
+        addGroups(nodes, "bus", busGroups);
+        for (int i = 1; i <= GATEWAYS; i++) {
+            nodes.add(node("gateway-" + i, NodeConfig.GATEWAY));
+        }
+        return new ClusterConfig(clusterId, 1, INSTRUMENTS, ACCOUNTS, "", tuning, nodes);
+    }
+
+    private void addGroups(List<NodeConfig> nodes, String kind, int groups) {
+        for (int group = 1; group <= groups; group++) {
+            for (int i = 0; i < replicas; i++) {
+                nodes.add(node(kind + "-" + group + "-" + (char) ('a' + i), kind + "-" + group));
+            }
+        }
+    }
+
+    private static NodeConfig node(String name, String group) {
+        return new NodeConfig(name, group, new Address(name, 1), Path.of(name));
+    }
+
+    private static int groups(World world, boolean wide) {
+        return wide && world.chance(0.7) ? 2 : 1;
+    }
+}

@@ -1,0 +1,166 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.ReportCursor;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderLoop;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.client.TraderSession;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.simulator.check.AccountRecord;
+import io.kestrel.simulator.check.Violation;
+import io.kestrel.simulator.check.Violation.Rule;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One production session for each account, in one process. After a restart they resume, and resend to be sure. */
+public final class Traders {
+    private static final int HEARTBEAT_MS = 200;
+
+    private final World world;
+    private final List<Address> gateways;
+    private final List<Trader> traders = new ArrayList<>();
+    private final Host host;
+    private long pressureRefusals;
+
+    Traders(World world, ClusterConfig config) {
+        this.world = world;
+        gateways =
+                config.members(NodeConfig.GATEWAY).stream().map(Member::address).toList();
+        for (int account = 1; account <= config.accounts(); account++) {
+            traders.add(new Trader(new AccountRecord(account)));
+        }
+        host = world.addHost("traders", (platform, disk, scratchpad) -> start(platform));
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    /** Has random accounts send this many more requests as soon as they can. */
+    public void send(int requests) {
+        for (int i = 0; i < requests; i++) {
+            AccountRecord record = world.pick(traders).record;
+            record.add(OrderFlow.next(world, record));
+        }
+    }
+
+    public long unanswered() {
+        return traders.stream()
+                .mapToLong(trader -> trader.record.lastRequest() - trader.answeredThrough)
+                .sum();
+    }
+
+    /** Requests that were refused because a stream was near its disk budget. */
+    public long pressureRefusals() {
+        return pressureRefusals;
+    }
+
+    List<AccountRecord> records() {
+        return traders.stream().map(trader -> trader.record).toList();
+    }
+
+    private void start(Platform platform) {
+        TraderLoop loop = new TraderLoop(platform);
+        traders.forEach(trader -> trader.open(loop));
+        platform.add(nowNs -> {
+            traders.forEach(Trader::sendNew);
+            return loop.poll(nowNs);
+        });
+    }
+
+    private final class Trader implements TraderListener {
+        final AccountRecord record;
+        final Set<Long> answeredAhead = new HashSet<>();
+        long answeredThrough;
+
+        @Nullable
+        TraderSession session;
+
+        Trader(AccountRecord record) {
+            this.record = record;
+        }
+
+        void open(TraderLoop loop) {
+            long streamId =
+                    session == null || world.chance(0.5) ? 0 : session.cursor().streamId();
+            answeredThrough = Math.max(0, answeredThrough - world.random().nextInt(5));
+            answeredAhead.clear();
+            TraderOptions options = TraderOptions.DEFAULT
+                    .withHeartbeatMs(HEARTBEAT_MS)
+                    .withResumeAfter(new ReportCursor(record.lastReport(), streamId))
+                    .withFirstRequest(answeredThrough + 1);
+            session = loop.open(gateways, Keys.of(Scope.TRADE, Integer.toString(record.account())), options, this);
+        }
+
+        void sendNew() {
+            TraderSession open = requireNonNull(session);
+            while (open.isLoggedOn() && open.nextRequest() <= record.lastRequest()) {
+                open.send(record.request(open.nextRequest()));
+            }
+        }
+
+        @Override
+        public void onAnswer(Report answer) {
+            record.onAnswer(answer);
+            if (answer.request <= answeredThrough || !answeredAhead.add(answer.request)) {
+                throw new Violation(Rule.EXACTLY_ONCE, "one session answered a request twice: " + answer);
+            }
+            while (answeredAhead.remove(answeredThrough + 1)) {
+                answeredThrough++;
+            }
+            if (answer.outcome == Outcome.CANCEL_ONLY || answer.outcome == Outcome.OVERLOADED) {
+                pressureRefusals++;
+                note("is refused: " + answer.outcome.label());
+            }
+        }
+
+        @Override
+        public void onReport(Report report) {
+            record.onReport(report);
+        }
+
+        @Override
+        public void onSnapshot(TraderMessage.Snapshot part) {
+            if (!part.more()) {
+                note("gets a snapshot for expired reports");
+                record.onReportsLostThrough(part.lastReport());
+            }
+        }
+
+        @Override
+        public void onDisconnected(String cause) {
+            note("is disconnected: " + cause);
+        }
+
+        @Override
+        public void onEnded(CloseCause cause, String detail) {
+            if (cause != CloseCause.SUPERSEDED) {
+                throw new Violation(
+                        Rule.PROGRESS, "account " + record.account() + " was ended: " + cause + ", " + detail);
+            }
+            // A dead predecessor's first login, which may take over, has arrived late.
+            note("is fenced");
+            world.after(0, host::crash);
+        }
+
+        private void note(String event) {
+            world.trace().event(host.name(), "account " + record.account() + " " + event);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.simulator.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.replication.ForeignDataException;
+import io.kestrel.simulator.check.Violation;
+import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Faults that destroy synced data. This class is the fault model: no more than a minority of a group is ever suspect,
+ * which means that it has lost data and has not yet made up for it.
+ */
+final class DataLoss {
+    private final Exchange exchange;
+    private final World world;
+    private final Targets targets;
+    private final Episodes episodes;
+    private final int mostSuspects;
+    private final Map<Replica, SimDisk.Backup> backups = new HashMap<>();
+    /** Those that stay suspect until they are readmitted. */
+    private final Set<Replica> suspects = new HashSet<>();
+    /** Those whose damage may go unnoticed, and that stay suspect until their disk is replaced. */
+    private final Set<Replica> rotten = new HashSet<>();
+
+    DataLoss(Exchange exchange, Targets targets, Episodes episodes, int fewestMembers) {
+        this.exchange = exchange;
+        this.world = exchange.world();
+        this.targets = targets;
+        this.episodes = episodes;
+        this.mostSuspects = (fewestMembers - 1) / 2;
+        exchange.replicas().forEach(this::backUp);
+    }
+
+    void wipe() {
+        victim().ifPresent(this::wipe);
+    }
+
+    void rollBack() {
+        victim().ifPresent(replica -> swap(replica, requireNonNull(backups.get(replica)), "an older copy of its disk"));
+        targets.group().replicas().forEach(this::backUp);
+    }
+
+    /** The node must refuse to start until the operator moves the folder away. */
+    void swapInForeignDisk() {
+        victim().ifPresent(replica -> {
+            Replica other = world.pick(exchange.replicas());
+            swap(
+                    replica,
+                    other.equals(replica) ? exchange.diskOfAnotherCluster(replica) : requireNonNull(backups.get(other)),
+                    "a foreign disk");
+            replica.host().expectStops(ForeignDataException.class::isInstance);
+            replica.host().start();
+            if (replica.host().isRunning()) {
+                throw new Violation(Violation.Rule.REPLICAS_AGREE, replica + " runs on a foreign disk");
+            }
+            wipe(replica);
+        });
+    }
+
+    void damageFiles() {
+        victim().ifPresent(replica -> {
+            rotten.add(replica);
+            SimDisk disk = replica.host().disk();
+            boolean erases = world.chance(0.3);
+            if (erases || world.chance(0.5)) {
+                replica.host().crash();
+            }
+            for (long left = world.spread(1, 20); left > 0 && !disk.paths().isEmpty(); left--) {
+                String path = world.pick(disk.paths());
+                if (erases) {
+                    disk.erase(path);
+                } else {
+                    disk.flipBit(path);
+                }
+            }
+        });
+    }
+
+    void failSync() {
+        victim().ifPresent(replica -> {
+            rotten.add(replica);
+            replica.host().disk().setNextSyncFails(true);
+            episodes.endLater(() -> replica.host().disk().setNextSyncFails(false));
+        });
+    }
+
+    private Optional<Replica> victim() {
+        Replica replica = targets.replica();
+        long others = exchange.group(replica.group()).others(replica).stream()
+                .filter(this::isSuspect)
+                .count();
+        return others < mostSuspects ? Optional.of(replica) : Optional.empty();
+    }
+
+    private boolean isSuspect(Replica replica) {
+        if (replica.isAdmitted()) {
+            suspects.remove(replica);
+        }
+        return suspects.contains(replica) || rotten.contains(replica);
+    }
+
+    private void backUp(Replica replica) {
+        if (!isSuspect(replica)) {
+            backups.put(replica, replica.host().disk().backup());
+        }
+    }
+
+    private void wipe(Replica replica) {
+        swap(replica, SimDisk.Backup.EMPTY, "an empty disk");
+        replica.host().expectStops(failure -> false);
+    }
+
+    private void swap(Replica replica, SimDisk.Backup disk, String description) {
+        if (world.chance(0.5)) {
+            replica.host().crash();
+        } else {
+            replica.host().cutPower();
+        }
+        replica.host().disk().restore(disk, description);
+        rotten.remove(replica);
+        suspects.add(replica);
+    }
+}

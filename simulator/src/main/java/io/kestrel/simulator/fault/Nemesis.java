@@ -1,0 +1,130 @@
+package io.kestrel.simulator.fault;
+
+import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Injects faults at random. Each seed draws its own mix, since a fault that is always on hides what others do. */
+public final class Nemesis {
+    private final Exchange exchange;
+    private final World world;
+    private final Episodes episodes;
+    private final Operations operations;
+    private final List<Runnable> mix = new ArrayList<>();
+    private final long meanGapNs;
+    private boolean active = true;
+
+    public Nemesis(Exchange exchange) {
+        this.exchange = exchange;
+        world = exchange.world();
+        episodes = new Episodes(world);
+        meanGapNs = world.spread(60 * World.MILLIS, 500 * World.MILLIS);
+        Targets targets = new Targets(exchange);
+        operations = new Operations(exchange, targets);
+        int replicas = exchange.shape().replicas();
+        boolean changesMembers = replicas > Operations.FEWEST_MEMBERS && world.chance(0.5);
+        ProcessFaults processes = new ProcessFaults(world, targets, episodes);
+        NetworkFaults network = new NetworkFaults(world, targets, episodes);
+        DataLoss data =
+                new DataLoss(exchange, targets, episodes, changesMembers ? Operations.FEWEST_MEMBERS : replicas);
+
+        mix.add(processes::crash);
+        maybe(processes::cutPower, processes::haltInAWrite, processes::freeze, processes::jumpClock);
+        maybe(processes::slowDisks, processes::stickDisk, processes::fillDisk);
+        maybe(network::isolate, network::isolateFromPeers, network::separateGroups, network::cutAtRandom);
+        maybe(network::stallLinks, network::breakLinks, network::silenceLinks);
+        maybe(data::wipe, data::rollBack, data::swapInForeignDisk, data::damageFiles, data::failSync);
+        maybe(operations::handOver, operations::takeSnapshot);
+        if (changesMembers) {
+            mix.addAll(Collections.nCopies(4, operations::changeMembers));
+        }
+    }
+
+    public void start() {
+        world.network().setDelays(world.spread(100 * World.MICROS, 3 * World.MILLIS), world.chance(0.3) ? 0.02 : 0);
+        world.network().setSocketBufferBytes((int) world.spread(256, 1 << 20));
+        long diskLatencyNs = world.spread(200 * World.MICROS, 5 * World.MILLIS);
+        for (Host host : world.hosts()) {
+            host.disk().setLongestLatencyNs(diskLatencyNs * world.spread(1, 4));
+            host.onStop(() -> restartLater(host));
+        }
+        if (world.chance(0.4)) {
+            world.trace().onEvent(this::ambush);
+        }
+        strikeLater();
+        readRangeLater();
+    }
+
+    /** Ends every fault that an operator or time would end. Lost data stays lost, and silent links stay silent. */
+    public void heal() {
+        active = false;
+        world.trace().event("nemesis", "* heals everything");
+        episodes.endAll();
+        world.network().setDelays(300 * World.MICROS, 0);
+        world.hosts().forEach(Host::start);
+        operations.restoreMembers();
+    }
+
+    private void maybe(Runnable... faults) {
+        for (Runnable fault : faults) {
+            if (world.chance(0.4)) {
+                mix.addAll(Collections.nCopies(1 + world.random().nextInt(3), fault));
+            }
+        }
+    }
+
+    /** Faults often come in clusters. */
+    private void strikeLater() {
+        world.after(world.random().nextLong(world.chance(0.3) ? 10 * World.MILLIS : 2 * meanGapNs), () -> {
+            if (active) {
+                world.pick(mix).run();
+                strikeLater();
+            }
+        });
+    }
+
+    private void readRangeLater() {
+        world.after(world.random().nextLong(500 * World.MILLIS), () -> {
+            if (active) {
+                operations.readRange();
+                readRangeLater();
+            }
+        });
+    }
+
+    /** A node logs when it does something rare, which is just when a fault is least likely to have been foreseen. */
+    private void ambush(String name, String event) {
+        if (active && !event.startsWith("*") && world.chance(event.startsWith("took") ? 0.01 : 0.08)) {
+            exchange.replicas().stream()
+                    .filter(replica -> replica.name().equals(name))
+                    .forEach(replica -> world.after(
+                            world.spread(10 * World.MICROS, 10 * World.MILLIS), () -> strike(replica.host())));
+        }
+    }
+
+    private void strike(Host host) {
+        if (active) {
+            switch (world.random().nextInt(3)) {
+                case 0 -> host.crash();
+                case 1 -> host.cutPower();
+                default -> {
+                    host.pause();
+                    episodes.endLater(host::resume);
+                }
+            }
+        }
+    }
+
+    private void restartLater(Host host) {
+        world.after(active ? episodes.drawDurationNs() / 2 : World.MILLIS, () -> {
+            if (active && world.chance(0.05)) {
+                host.haltAfterWrites((int) world.spread(1, 20), world.chance(0.5));
+                episodes.endLater(host::cancelHalt);
+            }
+            host.start();
+        });
+    }
+}

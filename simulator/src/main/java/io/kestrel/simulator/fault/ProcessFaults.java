@@ -1,0 +1,53 @@
+package io.kestrel.simulator.fault;
+
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.World;
+
+/** Crashes, power cuts, freezes, clock jumps, and disks that misbehave without losing anything. */
+record ProcessFaults(World world, Targets targets, Episodes episodes) {
+    private static final long DAY_MS = 86_400_000;
+
+    void crash() {
+        targets.hosts().forEach(Host::crash);
+    }
+
+    void cutPower() {
+        targets.hosts().forEach(Host::cutPower);
+    }
+
+    void haltInAWrite() {
+        Host host = targets.replica().host();
+        host.haltAfterWrites((int) world.spread(1, 40), world.chance(0.5));
+        episodes.endLater(host::cancelHalt);
+    }
+
+    void freeze() {
+        Host host = targets.host();
+        host.pause();
+        episodes.endLater(host::resume);
+    }
+
+    void jumpClock() {
+        targets.host().jumpWallClock((world.chance(0.5) ? 1 : -1) * world.spread(1, 400 * DAY_MS));
+    }
+
+    void slowDisks() {
+        for (Host host : targets.hosts()) {
+            host.disk().setSlow(true);
+            episodes.endLater(() -> host.disk().setSlow(false));
+        }
+    }
+
+    void stickDisk() {
+        SimDisk disk = targets.replica().host().disk();
+        disk.setStuck(true);
+        episodes.endLater(() -> disk.setStuck(false));
+    }
+
+    void fillDisk() {
+        SimDisk disk = targets.replica().host().disk();
+        disk.setFull(true);
+        episodes.endLater(() -> disk.setFull(false));
+    }
+}
