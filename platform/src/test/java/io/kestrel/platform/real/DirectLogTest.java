@@ -1,0 +1,38 @@
+package io.kestrel.platform.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.platform.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectLogTest {
+    @Test
+    void appendsOfAnySizeReadBackInOrderOverOldContents(@TempDir Path folder) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] bytes = new byte[3 << 20];
+        random.nextBytes(bytes);
+        Files.write(folder.resolve("log"), Arrays.copyOfRange(bytes, 1, 1 << 20));
+
+        int written = 0;
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.LogFile log = disk.createLog("log")) {
+            for (int size : new int[] {1, 4094, 1, 4096, 5, 0, 1_500_000, 8191, 512 << 10, 77}) {
+                log.append(ByteBuffer.wrap(bytes, written, size));
+                written += size;
+            }
+        }
+
+        byte[] found = Files.readAllBytes(folder.resolve("log"));
+        assertThat(Arrays.mismatch(found, 0, written, bytes, 0, written)).isEqualTo(-1);
+        assertThat(Arrays.copyOfRange(found, written, found.length))
+                .hasSizeLessThan(4096)
+                .containsOnly(0);
+    }
+}

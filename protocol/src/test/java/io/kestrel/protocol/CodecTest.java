@@ -1,0 +1,73 @@
+package io.kestrel.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.platform.Address;
+import io.kestrel.platform.MalformedException;
+import java.util.List;
+import java.util.zip.CRC32C;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+    private static final Epoch EPOCH = new Epoch("cluster é", Long.MAX_VALUE, -1);
+
+    @Test
+    void nestedRecordsSurviveTheRoundTrip() {
+        NodeMessage sent = new NodeMessage.Append(
+                "results-1", 7, EPOCH, Block.of(new Position(41, -5), 2, new UnsafeBuffer(new byte[] {1, 9, 0})));
+
+        assertThat(NodeMessage.CODEC.decode(NodeMessage.CODEC.encode(sent))).isEqualTo(sent);
+    }
+
+    @Test
+    void everyShorterFrameIsMalformed() {
+        DirectBuffer whole = NodeMessage.CODEC.encode(
+                new NodeMessage.Leadership(300, true, List.of(new Member("a", new Address("host", 7400)))));
+
+        for (int length = 0; length < whole.capacity(); length++) {
+            DirectBuffer cut = new UnsafeBuffer(whole, 0, length);
+            assertThatThrownBy(() -> NodeMessage.CODEC.decode(cut)).isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @Property(seed = "1", tries = 20_000)
+    void noiseDecodesToAMessageOrIsMalformed(
+            @ForAll @IntRange(min = 30, max = 56) int tag, @ForAll @Size(max = 24) byte[] noise) {
+        DirectBuffer frame = new Writer().u8(tag).bytes(new UnsafeBuffer(noise)).view();
+        try {
+            assertThat(NodeMessage.CODEC.encode(NodeMessage.CODEC.decode(frame)).getByte(0))
+                    .isEqualTo((byte) tag);
+        } catch (MalformedException e) {
+            assertThat(e).message().isNotBlank();
+        }
+    }
+
+    @Property(seed = "2")
+    void aChecksumDoesNotDependOnWhereItWasCut(@ForAll byte[] first, @ForAll byte[] second) {
+        CRC32C whole = new CRC32C();
+        whole.update(first);
+        whole.update(second);
+
+        assertThat(Checksum.extend(Checksum.extend(0, new UnsafeBuffer(first)), new UnsafeBuffer(second)))
+                .isEqualTo((int) whole.getValue());
+    }
+
+    @Test
+    void aBlockIsIntactOnlyWithItsOwnCountAndChecksum() {
+        DirectBuffer two = new UnsafeBuffer(new byte[] {1, 9, 2, 8, 8});
+        Block block = Block.of(Position.START, 2, two);
+
+        assertThat(block.isIntact()).isTrue();
+        assertThat(Block.of(Position.START, 3, two).isIntact()).isFalse();
+        assertThat(Block.of(Position.START, 2, new UnsafeBuffer(two, 0, 4)).isIntact())
+                .isFalse();
+        assertThat(new Block(new Position(0, 1), block.last(), two).isIntact()).isFalse();
+    }
+}
