@@ -37,6 +37,9 @@ public final class Figures {
             waits.put(stage, Waits.of(findings.record(), stage, fromUs, untilUs));
         }
         List<Scene.Mark> faults = findings.faults();
+        long normalUs = faults.isEmpty()
+                ? 0
+                : Disruption.normalUs(findings.record(), faults.get(0).tapeUs());
         for (Scene.Mark fault : faults) {
             // Faults less than a second apart are one event.
             long nextUs = faults.stream()
@@ -44,7 +47,7 @@ public final class Figures {
                     .filter(us -> us > fault.tapeUs() + 1_000_000)
                     .min()
                     .orElse(untilUs);
-            disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs));
+            disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs, normalUs));
         }
         silenceUs = Disruption.silenceUs(findings.record(), fromUs, untilUs);
         cores = findings.cpu().cores(fromUs, untilUs);

@@ -11,11 +11,21 @@ public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs
     public static final long NEVER = -1;
 
     private static final long BEFORE_US = 2_000_000;
+
+    /** Requests due this shortly before a fault may be caught in it. */
+    private static final long UNDER_WAY_US = 100_000;
+
     private static final long SLOT_US = 10_000;
     private static final int CALM_SLOTS = 50;
 
+    /** The longest wait that counts as normal: twice the trades' p99 in the two seconds before a run's first fault. */
+    public static long normalUs(CheckedRecord record, long firstFaultUs) {
+        long untilUs = firstFaultUs - UNDER_WAY_US;
+        return 2 * Waits.of(record, Stage.TRADE, untilUs - BEFORE_US, untilUs).p99Us();
+    }
+
     /** Looks at everything that arrived from a fault until the next one, or the end of the tape. */
-    public static Disruption of(CheckedRecord record, long faultUs, long untilUs) {
+    public static Disruption of(CheckedRecord record, long faultUs, long untilUs, long normalUs) {
         long[] worstUs = {0};
         for (Stage stage : Stage.values()) {
             record.forEach(stage, (stream, dueUs, seenUs) -> {
@@ -24,7 +34,8 @@ public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs
                 }
             });
         }
-        return new Disruption(silenceUs(record, faultUs, untilUs), worstUs[0], normalAfterUs(record, faultUs, untilUs));
+        return new Disruption(
+                silenceUs(record, faultUs, untilUs), worstUs[0], normalAfterUs(record, faultUs, untilUs, normalUs));
     }
 
     /** The longest bus silence that overlaps a period. */
@@ -48,14 +59,8 @@ public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs
         return longest.silenceUs;
     }
 
-    /**
-     * The trades that are due in 10 ms are slow if their mean wait is above twice the p99 of the two seconds before the
-     * fault. Waits are normal once half a second passes with nothing slow.
-     */
-    private static long normalAfterUs(CheckedRecord record, long faultUs, long untilUs) {
-        long limitUs = 2
-                * Waits.of(record, Stage.TRADE, faultUs - BEFORE_US - SLOT_US * 10, faultUs - SLOT_US * 10)
-                        .p99Us();
+    /** Waits are normal once half a second passes in which no 10 ms of trades has a mean wait above the limit. */
+    private static long normalAfterUs(CheckedRecord record, long faultUs, long untilUs, long limitUs) {
         long[] excessUs = new long[(int) (Math.max(0, untilUs - faultUs) / SLOT_US + 1)];
         record.forEach(Stage.TRADE, (stream, dueUs, seenUs) -> {
             if (dueUs >= faultUs && dueUs < untilUs) {

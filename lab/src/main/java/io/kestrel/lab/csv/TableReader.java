@@ -1,6 +1,5 @@
 package io.kestrel.lab.csv;
 
-import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedInputStream;
@@ -54,7 +53,7 @@ public final class TableReader implements AutoCloseable {
             if (!advance()) {
                 return false;
             }
-        } while (cells.isBlank());
+        } while (cells.isBlank() || isComment());
         // A cell too many may be a comma inside a number, which shifts every value after it.
         if (cells.getFieldCount() < cellsNeeded || cells.getFieldCount() > headerCells) {
             throw error("the row has " + cells.getFieldCount() + " cells, but the header has " + headerCells);
@@ -82,6 +81,11 @@ public final class TableReader implements AutoCloseable {
 
     private IllegalArgumentException error(String fault) {
         return new IllegalArgumentException(file + ", line " + cells.line() + ": " + fault);
+    }
+
+    /** A whole row that starts with # is no comment: it may be a spreadsheet's #N/A. */
+    private boolean isComment() {
+        return cells.getFieldCount() < cellsNeeded && cells.text(0).startsWith("#");
     }
 
     private long value(int index) {
@@ -168,7 +172,6 @@ public final class TableReader implements AutoCloseable {
         return CsvReader.builder()
                 .fieldSeparator(separator)
                 .detectBomHeader(true)
-                .commentStrategy(CommentStrategy.READ)
                 .trimWhitespacesAroundQuotes(true)
                 .allowExtraFields(true)
                 .allowMissingFields(true)

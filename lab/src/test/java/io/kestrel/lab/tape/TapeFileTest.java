@@ -66,6 +66,7 @@ class TapeFileTest {
             5,0,1,cancel_all,1,,,,,                    | line 3, column 2 (account)
             5,1,3,cancel_all,1,,,,,                    | line 3, column 3 (request): account 1 has reached request 2, not 3
             4,1,2,cancel_all,1,,,,,                    | line 3, column 1 (at_us): 4 comes after 5
+            '#N/A,1,2,cancel_all,1,,,,,'               | line 3, column 1 (at_us): '#N/A' is not
             5,1,2                                      | line 3: the row has 3 cells
             5,1,2,new,1,buy,gtc,1,500,5,               | line 3: the row has 11 cells
             """)
