@@ -37,6 +37,7 @@ public final class Kestrel {
             // Separate hosts
             CreateCommand.class,
             FormatCommand.class,
+            CertifyCommand.class,
             SetupCommand.class,
             // Funds
             FundsCommands.Deposit.class,

@@ -59,6 +59,9 @@ final class KeyCommands {
     static final class Revoke extends KeyCommand {
         @Override
         void run(Cluster cluster) throws IOException {
+            if (identity().equals(NodeCommand.LEDGER_KEY)) {
+                throw new IllegalArgumentException("that is the key of the cluster's own ledger");
+            }
             if (identity().equals(cluster.adminKey().identity())) {
                 throw new IllegalArgumentException("this command is using that key; give it another with --key-file");
             }

@@ -40,8 +40,11 @@ final class LayoutOptions {
     @Option(names = "--bus-groups", paramLabel = "N", description = "Default: 1.")
     private @Nullable Integer busGroups;
 
+    @Option(names = "--tls", description = "Use TLS on loopback too. Other addresses always do.")
+    private boolean tls;
+
     Layout toLayout() {
-        Layout layout = new Layout();
+        Layout layout = new Layout().tlsOnLoopback(tls);
         choices()
                 .forEach(choice -> Optional.ofNullable(choice.given())
                         .ifPresent(value -> choice.set().accept(layout, value)));
@@ -50,6 +53,10 @@ final class LayoutOptions {
 
     /** Options describe a cluster, so on an existing one they must be true of it. */
     void requireAgreement(Cluster cluster) {
+        if (tls && !cluster.config().tlsOnLoopback()) {
+            throw new IllegalArgumentException(
+                    "--tls contradicts " + cluster.file() + ", which does not set tls_on_loopback");
+        }
         for (Choice choice : choices()) {
             int actual = choice.get().applyAsInt(cluster.config());
             if (choice.given() != null && choice.given() != actual) {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -99,6 +100,9 @@ final class ListingCommands {
         }
 
         private static void print(OmsClient group, int number, Output out) {
+            OmsReply.Venue venue = group.venue();
+            BitSet unused = new BitSet();
+            venue.accounts().forEach(range -> Venue.accountsIn(range).forEach(unused::set));
             int afterAccount = 0;
             for (boolean more = true; more; ) {
                 OmsReply.Accounts page = group.query(new OmsCall.GetAccounts(afterAccount), OmsReply.Accounts.class);
@@ -112,9 +116,13 @@ final class ListingCommands {
                             held.ordersPerSecond(),
                             held.openOrdersLimit());
                     afterAccount = held.account();
+                    unused.clear(afterAccount);
                 }
                 more = page.more();
             }
+            unused.stream()
+                    .forEach(account ->
+                            out.row(account, number, 0, 0, false, venue.ordersPerSecond(), venue.openOrdersLimit()));
         }
     }
 

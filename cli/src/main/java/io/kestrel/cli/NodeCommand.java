@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
         name = "node",
         description = "Run one replica, gateway or ledger in the foreground, logging to standard error.")
 final class NodeCommand extends ClusterCommand {
+    static final Identity LEDGER_KEY = new Identity(Scope.READ, NodeConfig.LEDGER, 1);
     private static final int MAX_GATEWAY_LOOPS = 4;
 
     @Parameters(paramLabel = "NODE")
@@ -82,7 +83,7 @@ final class NodeCommand extends ClusterCommand {
     }
 
     private void runLedger(Cluster cluster, EventLoop loop) {
-        Key key = cluster.key(new Identity(Scope.READ, NodeConfig.LEDGER, 1));
+        Key key = cluster.key(LEDGER_KEY);
         try (Connections connections = new Connections(key, cluster.secrets().clientTls());
                 Bus bus = cluster.busOver(connections)) {
             loop.call(() -> new Ledger(loop, cluster.config(), name, bus));

@@ -20,7 +20,25 @@ public record ClusterConfig(
         int accounts,
         String kafka,
         Tuning tuning,
-        List<NodeConfig> nodes) {
+        List<NodeConfig> nodes,
+        boolean tlsOnLoopback) {
+    public ClusterConfig(
+            String id,
+            long generation,
+            int instruments,
+            int accounts,
+            String kafka,
+            Tuning tuning,
+            List<NodeConfig> nodes) {
+        this(id, generation, instruments, accounts, kafka, tuning, nodes, false);
+    }
+
+    /** Whether any link is encrypted. Those that leave loopback always are. */
+    public boolean usesTls() {
+        return tlsOnLoopback
+                || !nodes.stream().allMatch(node -> node.address().host().matches("localhost|::1|127(\\.[0-9]+){3}"));
+    }
+
     public NodeConfig node(String name) {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))

@@ -49,7 +49,7 @@ public final class ClusterFile {
             throw new ConfigException(path + ":" + first.position().line() + ": " + first.getMessage());
         }
         Section top = new Section(path, toml, 1)
-                .allowing("id", "generation", "instruments", "accounts", "kafka", "tuning", "node");
+                .allowing("id", "generation", "instruments", "accounts", "kafka", "tls_on_loopback", "tuning", "node");
         String id = top.text("id");
         if (!Streams.isValidName(id)) {
             throw top.error("id", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
@@ -65,7 +65,8 @@ public final class ClusterFile {
                 top.section("tuning")
                         .map(table -> TuningTable.read(table, usual))
                         .orElse(usual),
-                readNodes(top.sections("node"), path));
+                readNodes(top.sections("node"), path),
+                top.flag("tls_on_loopback"));
         checkGroups(config, top);
         return config;
     }
@@ -77,6 +78,7 @@ public final class ClusterFile {
                 + "generation = " + config.generation() + "\n"
                 + "instruments = " + config.instruments() + "\n"
                 + "accounts = " + config.accounts() + "\n"
+                + (config.tlsOnLoopback() ? "tls_on_loopback = true\n" : "")
                 + (config.kafka().isEmpty() ? "" : line("kafka", config.kafka()))
                 + "\n" + TuningTable.write(config.tuning())
                 + config.nodes().stream()

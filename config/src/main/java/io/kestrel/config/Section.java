@@ -44,6 +44,10 @@ final class Section {
         return has(key) ? text(key) : fallback;
     }
 
+    boolean flag(String key) {
+        return has(key) && value(key, Boolean.class, "true or false");
+    }
+
     long number(String key, long least, long most, long fallback) {
         long number = has(key) ? value(key, Long.class, "a whole number") : fallback;
         if (number < least || number > most) {

@@ -37,7 +37,7 @@ public final class Cluster implements AutoCloseable {
     private Cluster(Path file, @Nullable Key givenKey) throws IOException {
         this.file = file.toAbsolutePath().normalize();
         this.config = ClusterFile.read(this.file);
-        this.secrets = new Secrets(this.file);
+        this.secrets = new Secrets(this.file, config);
         this.givenKey = givenKey;
     }
 

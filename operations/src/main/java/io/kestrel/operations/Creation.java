@@ -21,7 +21,7 @@ public final class Creation {
     /** Writes a cluster's file and secrets. Each replica is still to be formatted, on its own host. */
     public static ClusterConfig describe(Path file, Layout layout) throws IOException {
         ClusterConfig config = layout.toConfig(homeOf(file));
-        createSecrets(file);
+        createSecrets(file, config);
         DurableFiles.write(file, ClusterFile.write(config, homeOf(file)));
         return config;
     }
@@ -30,7 +30,7 @@ public final class Creation {
     static void local(Path file, Layout layout) throws IOException {
         ClusterConfig config = layout.toConfig(homeOf(file));
         config.nodes().forEach(Ports::requireFree);
-        createSecrets(file);
+        createSecrets(file, config);
         for (NodeConfig node : config.nodes()) {
             if (node.isReplica()) {
                 format(config, node);
@@ -86,8 +86,8 @@ public final class Creation {
         }
     }
 
-    private static void createSecrets(Path file) throws IOException {
-        Secrets secrets = new Secrets(file);
+    private static void createSecrets(Path file, ClusterConfig config) throws IOException {
+        Secrets secrets = new Secrets(file, config);
         if (Files.exists(file)) {
             throw new IllegalArgumentException(file + " already exists");
         }

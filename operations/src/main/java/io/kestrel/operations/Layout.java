@@ -36,6 +36,7 @@ public final class Layout {
     private int matchingGroups = 1;
     private int busGroups = 1;
     private String kafka = "";
+    private boolean tlsOnLoopback;
     private @Nullable Tuning tuning;
 
     public Layout() {
@@ -107,6 +108,12 @@ public final class Layout {
         return this;
     }
 
+    /** Other addresses always get TLS. */
+    public Layout tlsOnLoopback(boolean on) {
+        tlsOnLoopback = on;
+        return this;
+    }
+
     public Layout tuning(Tuning chosen) {
         tuning = chosen;
         return this;
@@ -154,7 +161,8 @@ public final class Layout {
                 nextPort += 2;
             }
         }
-        return new ClusterConfig(UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes);
+        return new ClusterConfig(
+                UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes, tlsOnLoopback);
     }
 
     private List<String> replicaGroups() {

@@ -124,6 +124,10 @@ public final class Membership {
     private void bringUp(NodeProcess process) throws IOException {
         String name = process.node().name();
         if (Ports.isLocal(process.node()) && cluster.status().node(name).replica() == null) {
+            Certificates certificates = cluster.secrets().certificates();
+            if (cluster.config().usesTls() && !certificates.has(process.node())) {
+                certificates.issue(List.of(process.node()));
+            }
             // It may still be running at its old address.
             NodeProcess.stop(List.of(process));
             process.start();

@@ -1,5 +1,6 @@
 package io.kestrel.operations;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
@@ -14,16 +15,21 @@ import java.nio.file.attribute.PosixFilePermissions;
 /** The folder {@code secrets} beside a cluster's file. */
 public final class Secrets {
     private final Path folder;
+    private final ClusterConfig config;
 
-    Secrets(Path clusterFile) {
+    Secrets(Path clusterFile, ClusterConfig config) {
         this.folder = clusterFile.resolveSibling("secrets");
+        this.config = config;
     }
 
-    /** Makes the secret of a new cluster. */
+    /** Makes the secret of a new cluster, and its certificates if it needs them. */
     void create() throws IOException {
         Files.createDirectory(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         DurableFiles.write(folder.resolve("cluster.secret"), Keys.newClusterSecret() + "\n");
+        if (config.usesTls()) {
+            certificates().issue(config.nodes());
+        }
     }
 
     Path folder() {
@@ -36,11 +42,15 @@ public final class Secrets {
 
     /** For tools, which check the nodes' certificates and show none. */
     public Tls clientTls() {
-        return Tls.NONE;
+        return certificates().forClient();
     }
 
-    public Tls nodeTls(NodeConfig node) {
-        return Tls.NONE;
+    public Tls nodeTls(NodeConfig node) throws IOException {
+        return certificates().forNode(node);
+    }
+
+    public Certificates certificates() {
+        return new Certificates(folder, config);
     }
 
     /** Reads a file that holds one key, as {@code kestrel key} prints it. */
@@ -52,7 +62,12 @@ public final class Secrets {
         }
     }
 
-    private static String readPrivate(Path file) throws IOException {
+    static String readPrivate(Path file) throws IOException {
+        requirePrivate(file);
+        return Files.readString(file, StandardCharsets.ISO_8859_1);
+    }
+
+    static void requirePrivate(Path file) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException(file + " is missing, or this user may not read it");
         }
@@ -61,6 +76,5 @@ public final class Secrets {
                 .matches(".*[rw].*")) {
             throw new IllegalArgumentException(file + " is open to other users; run chmod 600 on it");
         }
-        return Files.readString(file, StandardCharsets.ISO_8859_1);
     }
 }

@@ -95,7 +95,8 @@ public final class Venue {
         }
         BitSet missing = new BitSet();
         missing.set(first, last + 1);
-        groups.forEach(group -> group.venue().accounts().forEach(range -> clear(missing, range)));
+        groups.forEach(group ->
+                group.venue().accounts().forEach(range -> accountsIn(range).forEach(missing::clear)));
         int added = missing.cardinality();
         int stride = omsGroup == 0 ? groups.size() : 1;
         for (int start = missing.nextSetBit(0); start >= 0; start = missing.nextSetBit(start)) {
@@ -105,7 +106,7 @@ public final class Venue {
             }
             AccountRange range = new AccountRange(start, end, stride);
             groups.get(omsGroup == 0 ? (start - 1) % stride : omsGroup - 1).change(new OmsChange.AddAccounts(range));
-            clear(missing, range);
+            accountsIn(range).forEach(missing::clear);
         }
         return added;
     }
@@ -151,9 +152,8 @@ public final class Venue {
         return all;
     }
 
-    private static void clear(BitSet accounts, AccountRange range) {
-        for (long account = range.first(); account <= range.last(); account += range.stride()) {
-            accounts.clear((int) account);
-        }
+    public static IntStream accountsIn(AccountRange range) {
+        return IntStream.rangeClosed(0, (range.last() - range.first()) / range.stride())
+                .map(step -> range.first() + step * range.stride());
     }
 }

@@ -1,0 +1,28 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Certificates;
+import io.kestrel.operations.Cluster;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "certify", description = "Make TLS certificates for new or moved nodes. Needs secrets/authority.key.")
+final class CertifyCommand extends ClusterCommand {
+    @Parameters(paramLabel = "NODE", arity = "0..*", description = "Default: every node that has none.")
+    private List<String> names = List.of();
+
+    @Override
+    void run(Cluster cluster) throws IOException {
+        Certificates certificates = cluster.secrets().certificates();
+        List<NodeConfig> nodes = names.isEmpty()
+                ? cluster.config().nodes().stream()
+                        .filter(node -> !certificates.has(node))
+                        .toList()
+                : names.stream().map(cluster.config()::node).toList();
+        certificates.issue(nodes);
+        nodes.forEach(node -> System.out.println(
+                "certified " + node.name() + " on " + node.address().host()));
+    }
+}

@@ -1,0 +1,115 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that take nodes out, each while the cluster trades. */
+class MaintenanceTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void leadersMoveAndEveryNodeRestartsInTurn() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                SteadyTrading trading = new SteadyTrading(local)) {
+            String successor = local.leaderOf("matching-1").equals("matching-1-c") ? "matching-1-b" : "matching-1-c";
+            local.ok("handover matching-1 --to " + successor);
+            assertThat(local.leaderOf("matching-1")).isEqualTo(successor);
+            local.ok("snapshot " + successor);
+
+            List<Long> before = healthyPids(local);
+            local.ok("restart");
+            assertThat(healthyPids(local)).doesNotContainAnyElementsOf(before);
+
+            local.ok("stop oms-1-a");
+            local.run("restart oms-1-b").failedWith(1, "oms-1 would have no majority without oms-1-b");
+            trading.verify();
+        }
+    }
+
+    @Test
+    void aDiskAndAHostAreReplacedAndAGroupGrowsAndShrinks() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                SteadyTrading trading = new SteadyTrading(local)) {
+            String leader = local.leaderOf("oms-1");
+            local.run("replace-disk " + leader).failedWith(2, "add --erase");
+            local.ok("replace-disk --erase " + leader);
+            local.ok("handover oms-1 --to " + leader);
+
+            local.ok("members matching-1 --size 5");
+            local.ok("handover matching-1 --to matching-1-e");
+            assertThat(members(local, "matching-1")).hasSize(5);
+            local.ok("members matching-1 --size 3");
+            assertThat(members(local, "matching-1"))
+                    .extracting(Member::name)
+                    .containsExactly("matching-1-a", "matching-1-b", "matching-1-c");
+
+            Path file = Cluster.fileIn(dir);
+            Address moved = new Address("127.0.0.1", local.port() + 30);
+            String old = local.process("bus-1-b").node().address().toString();
+            local.ok("stop bus-1-b");
+            Files.writeString(
+                    file,
+                    Files.readString(file).replace(old, moved.toString()).replace("data/bus-1-b", "data/elsewhere"));
+            local.run("format bus-1-b").failedWith(2, "bus-1 is already running");
+            local.ok("members bus-1");
+            local.ok("handover bus-1 --to bus-1-b");
+            assertThat(members(local, "bus-1")).contains(new Member("bus-1-b", moved));
+            trading.verify();
+        }
+    }
+
+    @Test
+    void aGroupThatCannotProveItsLogsWaitsForAForcedAdmission() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                SteadyTrading trading = new SteadyTrading(local);
+                Cluster cluster = local.open()) {
+            local.ok("handover matching-1 --to matching-1-a");
+            List<String> survivors = List.of("matching-1-a", "matching-1-b");
+            local.ok("stop matching-1-c");
+            for (String name : survivors) {
+                local.ok("stop " + name);
+                SharedScratchpad.delete(cluster.config().id(), name);
+            }
+            survivors.forEach(name -> local.ok("start " + name));
+            local.awaitStatus(
+                    "a reason to wait",
+                    status -> survivors.stream()
+                            .map(status::node)
+                            .allMatch(node -> node.role().equals("recovering")
+                                    && !node.note().isEmpty()));
+
+            local.run("force-admission matching-1-a").failedWith(2, "--accept-data-loss");
+            survivors.forEach(name -> local.ok("force-admission --accept-data-loss " + name));
+            trading.verify();
+        }
+    }
+
+    private static List<Long> healthyPids(TestCluster local) throws IOException {
+        return local
+                .awaitStatus("every node", status -> status.nodes().stream().allMatch(NodeState::isHealthy))
+                .nodes()
+                .stream()
+                .map(NodeState::pid)
+                .toList();
+    }
+
+    private static List<Member> members(TestCluster local, String group) throws IOException {
+        try (Cluster cluster = local.open()) {
+            return cluster.node(local.leaderOf(group))
+                    .status(TestCluster.PATIENCE)
+                    .members();
+        }
+    }
+}

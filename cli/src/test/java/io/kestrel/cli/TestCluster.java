@@ -1,0 +1,113 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.NodeProcess;
+import io.kestrel.platform.real.SharedScratchpad;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A folder and a block of ports for one cluster of real processes, which closing stops. */
+final class TestCluster implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final int FIRST_PORT = Integer.parseInt(System.getenv().getOrDefault("KESTREL_TEST_PORT", "21600"));
+    private static final int BLOCK_PORTS = 40;
+    private static final int BLOCKS = 10;
+
+    private final Path dir;
+    private final ServerSocket reservation = reserveBlock();
+
+    TestCluster(Path dir) throws IOException {
+        this.dir = dir;
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    /** The first of the ports that are this cluster's to use. */
+    int port() {
+        return reservation.getLocalPort() + 1;
+    }
+
+    /** Runs {@code up} for a small cluster, with any further options. */
+    TestCluster up(String options) {
+        ok("up --port " + port() + " --instruments 4 --accounts 20 --gateways 2 " + options);
+        return this;
+    }
+
+    /** Runs a command on this cluster. Its words are separated by spaces. */
+    Run run(String command) {
+        List<String> arguments = new ArrayList<>(List.of(command.strip().split(" +", -1)));
+        arguments.addAll(1, List.of("--dir", dir.toString()));
+        return Run.kestrel(arguments);
+    }
+
+    List<String> ok(String command) {
+        return run(command).lines();
+    }
+
+    Cluster open() throws IOException {
+        return Cluster.open(Cluster.fileIn(dir));
+    }
+
+    NodeProcess process(String node) throws IOException {
+        try (Cluster cluster = open()) {
+            return cluster.process(node);
+        }
+    }
+
+    ClusterStatus awaitStatus(String what, Predicate<ClusterStatus> condition) throws IOException {
+        try (Cluster cluster = open()) {
+            return Await.value(PATIENCE, () -> Optional.of(cluster.status()).filter(condition))
+                    .orElseThrow(() -> new AssertionError(
+                            "still waiting for " + what + "\n" + run("status").out()));
+        }
+    }
+
+    String leaderOf(String group) throws IOException {
+        return awaitStatus(
+                        "a leader of " + group, status -> status.leader(group).isPresent())
+                .leader(group)
+                .orElseThrow()
+                .name();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (reservation) {
+            if (Files.exists(Cluster.fileIn(dir))) {
+                try (Cluster cluster = open()) {
+                    cluster.down();
+                    for (NodeConfig node : cluster.config().nodes()) {
+                        SharedScratchpad.delete(cluster.config().id(), node.name());
+                    }
+                }
+            }
+        }
+    }
+
+    /** Holding a block's first port keeps tests that run side by side out of the block. */
+    private static ServerSocket reserveBlock() throws IOException {
+        for (int block = 0; ; block++) {
+            try {
+                return new ServerSocket(FIRST_PORT + block * BLOCK_PORTS, 1, InetAddress.getLoopbackAddress());
+            } catch (BindException taken) {
+                if (block == BLOCKS - 1) {
+                    throw new IOException("no free ports from " + FIRST_PORT + "; set KESTREL_TEST_PORT", taken);
+                }
+            }
+        }
+    }
+}

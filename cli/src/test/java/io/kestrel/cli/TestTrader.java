@@ -1,0 +1,61 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One account, trading through the gateways a request at a time. */
+final class TestTrader implements AutoCloseable {
+    private final CompletableFuture<CloseCause> ended = new CompletableFuture<>();
+    private final Trader trader;
+
+    TestTrader(Cluster cluster, Key key) {
+        List<Address> gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
+                .map(Member::address)
+                .toList();
+        trader = Trader.connect(
+                gateways, key, cluster.secrets().clientTls(), TraderOptions.DEFAULT, new TraderListener() {
+                    @Override
+                    public void onEnded(CloseCause cause, String detail) {
+                        ended.complete(cause);
+                    }
+                });
+    }
+
+    Outcome buy(int instrument, long price, long quantity) {
+        return await(trader.buy(instrument, price, quantity, TimeInForce.GTC)).outcome();
+    }
+
+    Outcome sell(int instrument, long price, long quantity) {
+        return await(trader.sell(instrument, price, quantity, TimeInForce.GTC)).outcome();
+    }
+
+    Outcome cancelAll(int instrument) {
+        return await(trader.cancelAll(instrument)).outcome();
+    }
+
+    CloseCause awaitEnd() {
+        return await(ended);
+    }
+
+    @Override
+    public void close() {
+        trader.close();
+    }
+
+    private static <T> T await(CompletableFuture<T> future) {
+        return future.orTimeout(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+}

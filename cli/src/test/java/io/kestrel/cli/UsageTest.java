@@ -1,0 +1,84 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Layout;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the command does before any node runs. */
+class UsageTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void everyCommandHasHelp() {
+        assertThat(Kestrel.commandLine().getSubcommands().values())
+                .hasSizeGreaterThan(30)
+                .allSatisfy(command ->
+                        assertThat(command.getUsageMessage()).contains("kestrel " + command.getCommandName()));
+    }
+
+    @Test
+    void badUsageExitsWithTwoAndCreatesNothing() throws IOException {
+        try (TestCluster local = new TestCluster(dir)) {
+            Run.kestrel(List.of()).failedWith(2, "Usage: kestrel");
+            Run.kestrel(List.of("status")).failedWith(2, "give either --dir or --config");
+            local.run("status").failedWith(2, "there is no cluster file");
+            local.run("up --replicas 4").failedWith(2, "--replicas must be 3 or 5");
+            assertThat(dir).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aTakenPortIsNamedAndCreatesNothing() throws IOException {
+        try (TestCluster local = new TestCluster(dir);
+                ServerSocket taken = new ServerSocket(local.port() + 3, 1, InetAddress.getLoopbackAddress())) {
+            local.run("up --port " + local.port())
+                    .failedWith(1, "matching-1-a cannot listen on 127.0.0.1:" + taken.getLocalPort());
+            assertThat(dir).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void dataWithoutItsClusterFileIsLeftAlone() throws IOException {
+        Files.createDirectory(dir.resolve("data"));
+        try (TestCluster local = new TestCluster(dir)) {
+            local.run("up --port " + local.port()).failedWith(2, "put the file back");
+        }
+    }
+
+    @Test
+    void anExistingClusterIsNotContradictedOverwrittenOrFormattedTwice() throws IOException {
+        try (TestCluster local = new TestCluster(dir)) {
+            Cluster.create(dir, new Layout().port(local.port()).instruments(4)).close();
+
+            local.run("up --instruments 5").failedWith(2, "--instruments 5 contradicts");
+            local.run("format oms-1-a").failedWith(2, "is not empty");
+            local.run("start oms-9-z").failedWith(2, "no node named oms-9-z");
+            Run.kestrel(List.of("create", "--config", Cluster.fileIn(dir).toString(), "--hosts", "127.0.0.1"))
+                    .failedWith(2, "already exists");
+            assertThat(local.ok("status").subList(1, 10)).allMatch(row -> row.contains(" down "));
+        }
+    }
+
+    @Test
+    void secretsAreOwnerOnly() throws IOException {
+        try (TestCluster local = new TestCluster(dir)) {
+            Cluster.create(dir, new Layout().port(local.port())).close();
+            Path secret = dir.resolve("secrets/cluster.secret");
+            assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+            Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
+            local.run("key trade 1").failedWith(2, "is open to other users");
+        }
+    }
+}

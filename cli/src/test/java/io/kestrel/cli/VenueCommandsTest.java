@@ -1,0 +1,145 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that go through order management's log, on one cluster with two such groups. Each test has its own accounts. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class VenueCommandsTest {
+    private TestCluster local;
+    private Cluster cluster;
+
+    @BeforeAll
+    void start(@TempDir Path dir) throws IOException {
+        local = new TestCluster(dir);
+        cluster = local.up("--oms-groups 2 --replicas 1").open();
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        local.close();
+        cluster.close();
+    }
+
+    @Test
+    void aTransferIsAppliedOnceAndNeverOverdraws() {
+        assertThat(local.ok("deposit --account 2 --asset 0 --amount 100 --id wire-1"))
+                .containsExactly("done");
+        assertThat(local.ok("deposit --account 2 --asset 0 --amount 100 --id wire-1"))
+                .containsExactly("already done");
+        assertThat(local.run("withdraw --account 2 --asset 0 --amount 101 --id wire-2")
+                        .exit())
+                .isEqualTo(1);
+        local.ok("withdraw --account 2 --asset 0 --amount 40 --id wire-3");
+        local.run("deposit --account 999 --asset 0 --amount 1 --id wire-4").failedWith(2, "there is no account 999");
+        local.run("deposit --account 2 --asset 0 --amount -1 --id wire-5").failedWith(2, "--amount must be above 0");
+
+        assertThat(local.ok("balances --account 2")).containsExactly("account,asset,available,frozen", "2,0,60,0");
+    }
+
+    @Test
+    void newAccountsTradeANewInstrumentAndSetupLeavesThemAlone() {
+        assertThat(local.ok("add-accounts --from 19 --to 24 --oms-group 2")).containsExactly("added 4 accounts");
+        local.ok("add-instrument --instrument 9 --symbol ACME --tick 0.01 --lot 100");
+        local.ok("setup");
+
+        assertThat(local.ok("accounts"))
+                .anyMatch(row -> row.startsWith("19,1,"))
+                .anyMatch(row -> row.startsWith("21,2,"))
+                .hasSize(25);
+        assertThat(local.ok("instruments")).contains("9,ACME,0.01,100,1,open,open,none");
+        try (TestTrader trader = funded(21)) {
+            assertThat(trader.buy(9, 5, 2)).isEqualTo(Outcome.ACCEPTED);
+        }
+        assertThat(local.ok("orders --account 21"))
+                .containsExactly("account,request,instrument,side,price,open,filled", "21,1,9,buy,5,2,0");
+    }
+
+    @Test
+    void haltAndCancelOnlyRefuseUntilResumed() {
+        try (TestTrader trader = funded(4)) {
+            local.ok("halt --instrument 1");
+            assertThat(trader.cancelAll(1)).isEqualTo(Outcome.HALTED);
+            assertThat(trader.buy(2, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+
+            local.ok("cancel-only");
+            assertThat(trader.buy(2, 1, 1)).isEqualTo(Outcome.CANCEL_ONLY);
+            assertThat(trader.cancelAll(2)).isEqualTo(Outcome.ACCEPTED);
+
+            local.ok("resume");
+            local.ok("resume --instrument 1");
+            assertThat(trader.buy(1, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+
+    @Test
+    void limitsAndAStopApplyToOneAccount() {
+        try (TestTrader trader = funded(5)) {
+            local.ok("limits --account 5 --orders-per-second 0 --open-orders 1");
+            assertThat(trader.buy(3, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+            assertThat(trader.buy(3, 1, 1)).isEqualTo(Outcome.TOO_MANY_ORDERS);
+
+            local.ok("stop-account --account 5 --cancel-orders");
+            assertThat(trader.buy(3, 1, 1)).isEqualTo(Outcome.ACCOUNT_STOPPED);
+
+            local.ok("resume-account --account 5");
+            assertThat(local.ok("orders --account 5")).hasSize(1);
+            assertThat(trader.buy(3, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+
+    @Test
+    void aRevokedTradeKeyEndsItsSessionAndTheNextOneWorks() {
+        try (TestTrader trader = funded(6)) {
+            assertThat(trader.buy(4, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+            local.ok("revoke trade 6");
+            assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
+        }
+        try (TestTrader trader = new TestTrader(
+                cluster, Keys.parse(local.ok("key trade 6 --serial 2").get(0)))) {
+            assertThat(trader.buy(4, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+
+    @Test
+    void anOperatorsKeyIsLimitedByItsScopeRecordedAndRevocable(@TempDir Path keys) throws IOException {
+        Path reader = keys.resolve("reader");
+        Path alice = keys.resolve("alice");
+        DurableFiles.write(reader, local.ok("key read audit").get(0));
+        DurableFiles.write(alice, local.ok("key admin alice").get(0));
+
+        local.ok("instruments --key-file " + reader);
+        assertThat(local.run("stop-account --account 7 --key-file " + reader).exit())
+                .isEqualTo(1);
+        local.ok("stop-account --account 7 --key-file " + alice);
+        assertThat(local.ok("history")).anyMatch(row -> row.contains(",alice,1,"));
+
+        local.ok("revoke admin alice");
+        assertThat(local.run("resume-account --account 7 --key-file " + alice).exit())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void theClustersOwnConsumersCannotBeRetired() {
+        local.run("retire-consumer --stream results-1 oms-2").failedWith(2, "would lose messages");
+        local.run("retire-consumer --stream results-1 nobody").failedWith(2, "no consumer named nobody");
+    }
+
+    private TestTrader funded(int account) {
+        local.ok("deposit --asset 0 --amount 1000 --account " + account + " --id funds-" + account);
+        return new TestTrader(cluster, cluster.tradeKey(account));
+    }
+}

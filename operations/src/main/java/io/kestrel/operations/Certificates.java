@@ -1,0 +1,84 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.real.Authority;
+import io.kestrel.platform.real.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The PEM files among a cluster's secrets: {@code authority.pem} and {@code .key}, and such a pair for each node. */
+public final class Certificates {
+    private final Path folder;
+    private final ClusterConfig config;
+
+    Certificates(Path folder, ClusterConfig config) {
+        this.folder = folder;
+        this.config = config;
+    }
+
+    /** Gives these nodes new certificates for their present hosts. The first call makes the authority. */
+    public void issue(List<NodeConfig> nodes) throws IOException {
+        Authority authority = Files.exists(authority()) ? load() : create();
+        Files.createDirectories(folder.resolve("nodes"));
+        for (NodeConfig node : nodes) {
+            Authority.Pem pem = authority.issue(node.name(), node.address().host());
+            DurableFiles.write(privateKeyOf(node), pem.privateKey());
+            DurableFiles.write(certificateOf(node), pem.certificate());
+        }
+    }
+
+    public boolean has(NodeConfig node) {
+        return Files.exists(certificateOf(node));
+    }
+
+    Tls forClient() {
+        return config.usesTls() ? scoped(Tls.trusting(existing(authority()))) : Tls.NONE;
+    }
+
+    Tls forNode(NodeConfig node) throws IOException {
+        if (!config.usesTls()) {
+            return Tls.NONE;
+        }
+        Secrets.requirePrivate(existing(privateKeyOf(node)));
+        return scoped(Tls.node(existing(authority()), existing(certificateOf(node)), privateKeyOf(node)));
+    }
+
+    private Tls scoped(Tls tls) {
+        return config.tlsOnLoopback() ? tls.forced() : tls;
+    }
+
+    private Authority create() throws IOException {
+        Authority authority = Authority.create(config.id());
+        DurableFiles.write(folder.resolve("authority.key"), authority.pem().privateKey());
+        DurableFiles.write(authority(), authority.pem().certificate());
+        return authority;
+    }
+
+    private Authority load() throws IOException {
+        return Authority.load(
+                new Authority.Pem(Files.readString(authority()), Secrets.readPrivate(folder.resolve("authority.key"))));
+    }
+
+    private Path authority() {
+        return folder.resolve("authority.pem");
+    }
+
+    private Path certificateOf(NodeConfig node) {
+        return folder.resolve("nodes/" + node.name() + ".pem");
+    }
+
+    private Path privateKeyOf(NodeConfig node) {
+        return folder.resolve("nodes/" + node.name() + ".key");
+    }
+
+    private static Path existing(Path file) {
+        if (!Files.isRegularFile(file)) {
+            throw new IllegalArgumentException("this cluster uses TLS, but " + file
+                    + " is missing: copy it here, or make it with kestrel certify");
+        }
+        return file;
+    }
+}
