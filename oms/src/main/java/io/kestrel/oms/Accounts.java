@@ -49,8 +49,8 @@ final class Accounts {
     // Flags.
     static final int STOPPED = 1;
     static final int OWN_LIMITS = 2;
-    static final int ECHO = 4;
-    static final int CANCEL_ON_DISCONNECT = 8;
+
+    static final int CANCEL_ON_DISCONNECT = 4;
 
     private final LongArray slots;
     private final Pool hot;

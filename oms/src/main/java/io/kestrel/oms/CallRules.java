@@ -12,6 +12,9 @@ import java.util.Set;
 final class CallRules {
     private static final Set<Scope> READERS = EnumSet.of(Scope.READ, Scope.ADMIN, Scope.NODE);
 
+    /** So that a page of notes fits in a reply. */
+    private static final int MAX_NOTE_BYTES = 512 << 10;
+
     private CallRules() {}
 
     /** Why the call is refused, or empty. */
@@ -19,6 +22,9 @@ final class CallRules {
         if (call instanceof OmsCall.Query != query) {
             return call.getClass().getSimpleName()
                     + (query ? " is a command, not a query" : " is a query, not a command");
+        }
+        if (call instanceof OmsCall.GetNotes && caller.scope() == Scope.READ) {
+            return "notes need a node's or an admin key";
         }
         if (query) {
             return READERS.contains(caller.scope()) ? "" : "a query needs a read or admin key";
@@ -31,6 +37,10 @@ final class CallRules {
         }
         if (caller.scope() != Scope.NODE) {
             return call.getClass().getSimpleName() + " needs a node's key";
+        }
+        if (call instanceof OmsCall.StoreNotes store
+                && store.notes().stream().anyMatch(note -> note.value().capacity() > MAX_NOTE_BYTES)) {
+            return "a note has at most " + MAX_NOTE_BYTES + " bytes";
         }
         if (call instanceof OmsCall.SetPressure set
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {

@@ -49,12 +49,12 @@ final class MatchingLink {
         }
     }
 
-    void send(Request request, boolean echo) {
+    void send(Request request) {
         int group = state.venue.matchingGroup(request.instrument);
         Outbox outbox = requireNonNull(orders[group]);
         request.write(outbox.begin());
         outbox.end();
-        state.sent.add(group, request, echo);
+        state.sent.add(group, request);
     }
 
     /**
@@ -67,7 +67,7 @@ final class MatchingLink {
         for (int order = state.orders.oldest(slot); order != Pool.NONE; order = state.orders.newer(order)) {
             cancelAll.instrument = state.orders.instrument(order);
             if (instruments.add(cancelAll.instrument)) {
-                send(cancelAll, false);
+                send(cancelAll);
             }
         }
     }
@@ -114,9 +114,10 @@ final class MatchingLink {
         int entry = state.sent.answerNext(group, sequence);
         long number = state.sent.number(entry);
         if (number != 0) {
-            int slot = state.accounts.slot(state.sent.account(entry));
+            int account = state.sent.account(entry);
+            int slot = state.accounts.slot(account);
             state.windows.answer(slot, number, ResendWindows.accepted(group, sequence));
-            reporter.accepted(slot, entry, group, sequence);
+            reporter.accepted(account, slot, number, group, sequence);
         }
     }
 }

@@ -121,6 +121,9 @@ public final class OmsMachine implements Machine {
         if (call instanceof OmsCall.Admin admin) {
             reply = administration.onChange(admin, timeMs);
             checkRules();
+        } else if (call instanceof OmsCall.StoreNotes store) {
+            String error = state.notebooks.store(store.account(), store.token(), store.notes());
+            reply = error.isEmpty() ? reply : new OmsReply.Failed(error);
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         }

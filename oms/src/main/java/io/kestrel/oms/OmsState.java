@@ -17,5 +17,6 @@ final class OmsState {
     final SentRequests sent = new SentRequests(memory);
     final Revocations revocations = new Revocations(memory);
     final RecordList<AuditEntry> auditTrail = new RecordList<>(memory, AuditEntry.class);
+    final Notebooks notebooks = new Notebooks(memory, accounts);
     final Limits limits = new Limits(accounts, venue);
 }

@@ -48,6 +48,12 @@ final class Queries {
             return state.accounts.isPlaced(get.account()) ? orderState(get) : unknown(get.account());
         } else if (query instanceof OmsCall.GetTotals get) {
             return totals.page(get);
+        } else if (query instanceof OmsCall.GetNotes get) {
+            return state.accounts.isPlaced(get.account())
+                    ? new OmsReply.Notes(
+                            state.notebooks.page(get.account(), get.afterKey()),
+                            state.notebooks.writersLastRequest(get.account()))
+                    : unknown(get.account());
         } else if (query instanceof OmsCall.GetAccounts get) {
             return accounts(get.afterAccount());
         } else if (query instanceof OmsCall.GetRevocations get) {

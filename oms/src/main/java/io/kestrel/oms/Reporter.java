@@ -12,14 +12,14 @@ import io.kestrel.stream.Outbox;
 final class Reporter {
     private final Accounts accounts;
     private final OpenOrders orders;
-    private final SentRequests sent;
+
     private final Outbox outbox;
     private final Report report = new Report();
 
     Reporter(OmsState state, Outbox outbox) {
         accounts = state.accounts;
         orders = state.orders;
-        sent = state.sent;
+
         this.outbox = outbox;
     }
 
@@ -27,21 +27,18 @@ final class Reporter {
         return outbox.lastId();
     }
 
-    void accepted(int slot, int entry, int group, long sequence) {
-        start(Kind.ACCEPTED, sent.account(entry), slot, sent.number(entry));
+    void accepted(int account, int slot, long request, int group, long sequence) {
+        start(Kind.ACCEPTED, account, slot, request);
         report.group = group;
         report.sequence = sequence;
-        report.echoed = sent.echo(entry, report.echo);
+
         send();
     }
 
     void refused(int slot, Request request, Outcome outcome) {
         start(Kind.REFUSED, request.account, slot, request.number);
         report.outcome = outcome;
-        report.echoed = accounts.has(slot, Accounts.ECHO);
-        if (report.echoed) {
-            copy(request, report.echo);
-        }
+
         send();
     }
 
@@ -53,22 +50,22 @@ final class Reporter {
         send();
     }
 
-    /** Called before the lots are taken off. {@code cause} is an entry of {@link SentRequests}, or none. */
-    void released(int order, Result result, int cause) {
+    /** Called before the lots are taken off.  */
+    void released(int order, Result result, long cause) {
         startExecution(
                 result.kind == Result.Kind.CANCELLED ? Kind.CANCELLED : Kind.REDUCED,
                 result.account,
                 order,
                 result.quantity);
-        report.cause = sent.number(cause);
-        report.echoed = sent.echo(cause, report.echo);
+        report.cause = cause;
+
         send();
     }
 
-    void missed(int slot, Result result, int cause) {
+    void missed(int slot, Result result) {
         start(Kind.MISSED, result.account, slot, result.request);
         report.instrument = result.instrument;
-        report.echoed = sent.echo(cause, report.echo);
+
         send();
     }
 
@@ -121,7 +118,7 @@ final class Reporter {
         report.kind = kind;
         report.account = account;
         report.request = request;
-        report.echoed = false;
+
         if (kind.isNumbered()) {
             report.number = accounts.add(slot, Accounts.LAST_REPORT, 1);
         }
@@ -130,17 +127,5 @@ final class Reporter {
     private void send() {
         report.write(outbox.begin());
         outbox.end();
-    }
-
-    private static void copy(Request from, Request to) {
-        to.account = from.account;
-        to.number = from.number;
-        to.action = from.action;
-        to.instrument = from.instrument;
-        to.buy = from.buy;
-        to.tif = from.tif;
-        to.price = from.price;
-        to.quantity = from.quantity;
-        to.target = from.target;
     }
 }

@@ -46,7 +46,7 @@ final class RequestDesk {
         }
         if (outcome == Outcome.ACCEPTED) {
             windows.record(slot, request, ResendWindows.PENDING);
-            matching.send(request, accounts.has(slot, Accounts.ECHO));
+            matching.send(request);
         } else {
             windows.record(slot, request, ResendWindows.refused(outcome));
             reporter.refused(slot, request, outcome);

@@ -86,7 +86,8 @@ final class ResendWindows {
 
     /** Each step is reversible, so a change in any one field always shows. */
     private static long hash(Request request) {
-        long hash = stir(SentRequests.kindOf(request));
+        int choices = request.action.ordinal() << 3 | request.tif.ordinal() << 1 | (request.buy ? 1 : 0);
+        long hash = stir((long) request.instrument << Integer.SIZE | choices);
         return stir(stir(hash + request.price) + request.quantity) + request.target;
     }
 

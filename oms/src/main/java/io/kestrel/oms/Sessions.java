@@ -11,6 +11,7 @@ final class Sessions {
     private final Accounts accounts;
     private final ResendWindows windows;
     private final Revocations revocations;
+    private final Notebooks notebooks;
     private final MatchingLink matching;
     private final Reporter reporter;
     private final Leases leases;
@@ -19,6 +20,7 @@ final class Sessions {
         accounts = state.accounts;
         windows = state.windows;
         revocations = state.revocations;
+        notebooks = state.notebooks;
         this.matching = matching;
         this.reporter = reporter;
         leases = new Leases(state.memory, this::onGatewayLost);
@@ -64,6 +66,7 @@ final class Sessions {
     }
 
     private void start(int slot, Submission login) {
+        notebooks.onLogin(slot);
         long session = accounts.detail(slot, Accounts.LOGINS) + 1;
         long latest = accounts.detail(slot, Accounts.TOKEN);
         if (!isSameClient(login.token, latest)) {
@@ -75,7 +78,7 @@ final class Sessions {
         accounts.setDetail(slot, Accounts.TOKEN, login.token);
         accounts.setDetail(slot, Accounts.KEY_SERIAL, login.keySerial);
         accounts.setDetail(slot, Accounts.GATEWAY, login.gateway);
-        accounts.setFlag(slot, Accounts.ECHO, (login.options & Submission.ECHO) != 0);
+
         accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, cancels);
         windows.open(slot);
         if (cancels) {

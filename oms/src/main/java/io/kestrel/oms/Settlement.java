@@ -120,10 +120,10 @@ final class Settlement {
         return true;
     }
 
-    private void release(int slot, Result result, int cause) {
+    private void release(int slot, Result result, long cause) {
         int order = orders.find(slot, result.request);
         if (result.kind == Result.Kind.MISSED) {
-            reporter.missed(slot, result, cause);
+            reporter.missed(slot, result);
             // Only a replace has an order of its own, which never reached the book.
             if (order != Pool.NONE) {
                 giveBack(order, orders.open(order));

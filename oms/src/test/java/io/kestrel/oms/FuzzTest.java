@@ -7,6 +7,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.Movement;
@@ -65,6 +66,7 @@ class FuzzTest {
     void whateverIsVettedCanBeApplied(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         TestOms oms = fundedExchange().groupOf(1);
+        oms.submit(batch -> Submission.login(batch, 1, 1, 1, 1, 0));
         int applied = 0;
         for (int round = 0; round < 3_000; round++) {
             List<OmsCall> calls = calls(random);
@@ -107,6 +109,8 @@ class FuzzTest {
         Stream<OmsCall> others = Stream.of(
                 new OmsCall.SetPressure(a, Pressure.FULL),
                 new OmsCall.Tick(),
+                new OmsCall.StoreNotes(a, c, List.of(new Note(c, new UnsafeBuffer(new byte[random.nextInt(100)])))),
+                new OmsCall.GetNotes(a, c),
                 new OmsCall.GetVenue(),
                 new OmsCall.GetInstruments(a),
                 new OmsCall.GetBalances(a, b, (int) c),

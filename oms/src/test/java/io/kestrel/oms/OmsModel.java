@@ -7,7 +7,6 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
@@ -15,7 +14,6 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.Writer;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +30,7 @@ final class OmsModel {
     /** A request that used up a number, and the order that it entered. */
     private static final class Entry {
         final Request request;
-        final boolean echo;
+
         Outcome outcome = Outcome.ACCEPTED;
         int group;
         long sequence;
@@ -40,9 +38,8 @@ final class OmsModel {
         long filled;
         BigInteger improvement = BigInteger.ZERO;
 
-        Entry(Request request, boolean echo) {
+        Entry(Request request) {
             this.request = request;
-            this.echo = echo;
         }
 
         int asset() {
@@ -117,8 +114,7 @@ final class OmsModel {
             openOrders(id).stream()
                     .map(OmsReply.Order::instrument)
                     .distinct()
-                    .forEach(
-                            instrument -> send(new Entry(Requests.of(id, 0, Action.CANCEL_ALL, instrument, 0), false)));
+                    .forEach(instrument -> send(new Entry(Requests.of(id, 0, Action.CANCEL_ALL, instrument, 0))));
         }
     }
 
@@ -164,7 +160,7 @@ final class OmsModel {
     }
 
     private void take(Account account, Request request) {
-        Entry entry = new Entry(request, (account.options & Submission.ECHO) != 0);
+        Entry entry = new Entry(request);
         entry.open = request.entersOrder() ? request.quantity : 0;
         entry.outcome = judge(account, entry);
         account.entries.add(entry);
@@ -172,7 +168,7 @@ final class OmsModel {
             send(entry);
         } else {
             entry.open = 0;
-            echo(answer(Kind.REFUSED, entry), entry);
+            answer(Kind.REFUSED, entry);
         }
     }
 
@@ -211,7 +207,7 @@ final class OmsModel {
             entry.sequence = receipt.firstSequence() + at;
             sequenced.put(new Place(matchingGroup, entry.sequence), entry);
             if (entry.request.number != 0) {
-                echo(answer(Kind.ACCEPTED, entry), entry);
+                answer(Kind.ACCEPTED, entry);
             }
         }
     }
@@ -240,7 +236,6 @@ final class OmsModel {
                 report = execute(Kind.valueOf(result.kind.name()), order, result.quantity);
                 report.cause = cause.request.number;
             }
-            echo(report, cause);
         }
     }
 
@@ -307,19 +302,11 @@ final class OmsModel {
         report.lastRequest = lastRequest(request.account);
     }
 
-    private Report answer(Kind kind, Entry entry) {
+    private void answer(Kind kind, Entry entry) {
         Report report = report(kind, entry.request.account, entry.request.number);
         report.outcome = entry.outcome;
         report.group = entry.group;
         report.sequence = entry.sequence;
-        return report;
-    }
-
-    private static void echo(Report report, Entry entry) {
-        report.echoed = entry.echo;
-        Writer encoded = new Writer();
-        entry.request.write(encoded);
-        report.echo.read(new Reader().wrap(encoded.view()));
     }
 
     private Report report(Kind kind, int account, long request) {

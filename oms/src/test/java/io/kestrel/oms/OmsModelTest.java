@@ -128,7 +128,7 @@ class OmsModelTest {
 
         private void login(int account) {
             TestOms oms = exchange.groupOf(account);
-            int options = random.nextInt(8);
+            int options = random.nextInt(4);
             oms.submit(batch -> Submission.login(batch, account, model(oms).login(account, options), 1, 7, options));
         }
 
@@ -268,8 +268,7 @@ class OmsModelTest {
 
         private static List<String> describe(List<Report> reports) {
             return reports.stream()
-                    .map(report -> report + " improvement=" + report.improvement
-                            + (report.echoed ? Requests.describe(report.echo) : ""))
+                    .map(report -> report + " improvement=" + report.improvement)
                     .toList();
         }
 

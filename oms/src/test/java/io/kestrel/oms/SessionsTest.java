@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SessionsTest {
@@ -59,6 +62,20 @@ class SessionsTest {
         assertThat(login(ANN + 1, TAKE_OVER).outcome).isEqualTo(Outcome.FENCED);
         assertThat(login(ANN + 2, 0).outcome).isEqualTo(Outcome.FENCED);
         assertThat(login(ANN + 2, TAKE_OVER).session).isEqualTo(4);
+    }
+
+    @Test
+    void onlyTheLiveSessionStoresNotes() {
+        List<Note> notes = List.of(new Note(5, new UnsafeBuffer(new byte[] {1, 2, 3})));
+        login(ANN + 1, 0);
+        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
+                .isInstanceOf(OmsReply.Done.class);
+        login(ANN + 2, 0);
+
+        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
+                .isInstanceOf(OmsReply.Failed.class);
+        assertThat(oms.query(new OmsCall.GetNotes(1, 0), OmsReply.Notes.class).notes())
+                .isEqualTo(notes);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import java.util.List;
 
 /** An order-management group's commands and queries. Any of them may be answered with {@link OmsReply.Failed}. */
 public sealed interface OmsCall {
@@ -20,6 +21,10 @@ public sealed interface OmsCall {
     /** From a node: only brings the log's time to the machine, so that a dead gateway's lease runs out. */
     @Tag(3)
     record Tick() implements OmsCall {}
+
+    /** From a gateway: stores all of the notes or none, if the session of this token is live. */
+    @Tag(4)
+    record StoreNotes(int account, long token, List<Note> notes) implements OmsCall {}
 
     /** Changes nothing, and needs a read, admin or node key. Pages start after a key: 0 for the first page. */
     sealed interface Query extends OmsCall {}
@@ -74,4 +79,8 @@ public sealed interface OmsCall {
     /** Answered with {@link OmsReply.Accounts}. */
     @Tag(24)
     record GetAccounts(int afterAccount) implements Query {}
+
+    /** Answered with {@link OmsReply.Notes}. A read key is not enough. */
+    @Tag(25)
+    record GetNotes(int account, long afterKey) implements Query {}
 }

@@ -113,6 +113,14 @@ public sealed interface OmsReply {
     @Tag(11)
     record Accounts(List<Account> accounts, boolean more) implements OmsReply {}
 
+    /**
+     * An empty page is the end.
+     *
+     * @param writersLastRequest the account's last request when the last session that wrote notes was over
+     */
+    @Tag(12)
+    record Notes(List<Note> notes, long writersLastRequest) implements OmsReply {}
+
     /** An account's counters, and the limits that apply to it. */
     record Account(
             int account,

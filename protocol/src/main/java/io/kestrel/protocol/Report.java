@@ -48,7 +48,6 @@ public final class Report {
     private static final int BUY = 16;
     private static final int MAKER = 32;
     private static final int TRADED = 64;
-    private static final int ECHOED = 128;
 
     public int account;
     public Kind kind = Kind.ACCEPTED;
@@ -84,11 +83,6 @@ public final class Report {
     /** The request that cancelled or reduced the order, which may be its own. Zero if unknown, or a disconnect. */
     public long cause;
 
-    /** Whether {@link #echo} is set: the request that was answered, missed or the cause, if its session asked. */
-    public boolean echoed;
-
-    public final Request echo = new Request();
-
     /** Unnumbered answers are for the session that asked; every unnumbered kind has a session or a token. */
     public long session;
 
@@ -100,7 +94,7 @@ public final class Report {
     public void write(Writer out) {
         boolean execution = kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED;
         int flags = execution ? (buy ? BUY : 0) | (filled != 0 ? TRADED : 0) : 0;
-        flags |= (kind == Kind.FILL && maker ? MAKER : 0) | (echoed ? ECHOED : 0);
+        flags |= kind == Kind.FILL && maker ? MAKER : 0;
         out.varint(account).u8(kind.ordinal() | flags);
         if (kind.isNumbered()) {
             out.varint(number).varint(request);
@@ -111,9 +105,6 @@ public final class Report {
             out.varint(group).varint(sequence);
         } else {
             writeRareKind(out);
-        }
-        if (echoed) {
-            echo.write(out);
         }
     }
 
@@ -158,7 +149,7 @@ public final class Report {
         kind = Reader.choice(KINDS, head & KIND_MASK);
         buy = (head & BUY) != 0;
         maker = (head & MAKER) != 0;
-        echoed = (head & ECHOED) != 0;
+
         outcome = Outcome.ACCEPTED;
         group = instrument = 0;
         sequence = orderPrice = open = filled = improvement = price = quantity = cause = 0;
@@ -173,9 +164,7 @@ public final class Report {
             case FILL, CANCELLED, REDUCED -> readExecution(in, (head & TRADED) != 0);
             default -> readRareKind(in);
         }
-        if (echoed) {
-            echo.read(in);
-        }
+
         return this;
     }
 

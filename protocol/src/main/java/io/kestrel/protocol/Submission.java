@@ -15,10 +15,8 @@ public final class Submission {
     public static final int ATTEMPT_BITS = 24;
     /** The account's orders are cancelled if the session ends other than by a later login. */
     public static final int CANCEL_ON_DISCONNECT = 1;
-    /** The session's requests are repeated in the reports that they cause, as FIX needs. */
-    public static final int ECHO = 2;
     /** The login may fence another client. */
-    public static final int TAKE_OVER = 4;
+    public static final int TAKE_OVER = 2;
 
     /** What an item is. */
     public enum Kind {
@@ -52,7 +50,7 @@ public final class Submission {
      *
      * @param token the client's random ID, above its count of attempts in the low {@link #ATTEMPT_BITS}
      * @param gateway random, and new each time that the gateway's process starts
-     * @param options any of {@link #CANCEL_ON_DISCONNECT}, {@link #ECHO} and {@link #TAKE_OVER}
+     * @param options any of {@link #CANCEL_ON_DISCONNECT} and {@link #TAKE_OVER}
      */
     public static void login(Writer batch, int account, long token, int keySerial, long gateway, int options) {
         begin(batch, Kind.LOGIN)
