@@ -21,6 +21,7 @@
     <module>client</module>
     <module>gateway</module>
     <module>websocket</module>
+    <module>fix</module>
     <module>ledger</module>
     <module>kafka</module>
     <module>operations</module>

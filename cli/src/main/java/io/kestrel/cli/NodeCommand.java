@@ -53,7 +53,7 @@ final class NodeCommand extends ClusterCommand {
                     + ProcessHandle.current().pid());
             Key key = cluster.key(new Identity(Scope.NODE, name, 1));
             switch (node.group()) {
-                case NodeConfig.GATEWAY -> runGateway(cluster.config(), loop, key);
+                case NodeConfig.GATEWAY -> runGateway(cluster, loop, key);
                 case NodeConfig.LEDGER -> runLedger(cluster, loop);
                 default -> runReplica(cluster.config(), loop, key);
             }
@@ -69,7 +69,8 @@ final class NodeCommand extends ClusterCommand {
     }
 
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */
-    private void runGateway(ClusterConfig config, EventLoop first, Key key) {
+    private void runGateway(Cluster cluster, EventLoop first, Key key) {
+        ClusterConfig config = cluster.config();
         String host = config.node(name).address().host();
         long neighbours = config.nodes().stream()
                 .filter(node -> node.address().host().equals(host))
@@ -77,7 +78,10 @@ final class NodeCommand extends ClusterCommand {
         long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
-            loop.call(() -> new Gateway(loop, config, name, key));
+            Gateway gateway = loop.call(() -> new Gateway(loop, config, name, key));
+            if (i == loops - 1) {
+                loop.call(() -> TextPorts.open(gateway, loop, config.node(name), cluster.secrets()));
+            }
         }
         first.awaitEnd();
     }

@@ -1,0 +1,149 @@
+package io.kestrel.fix;
+
+import io.kestrel.platform.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import quickfix.Application;
+import quickfix.CompositeLogFactory;
+import quickfix.ConfigError;
+import quickfix.DefaultSessionFactory;
+import quickfix.FieldNotFound;
+import quickfix.FixVersions;
+import quickfix.InvalidMessage;
+import quickfix.LogFactory;
+import quickfix.Message;
+import quickfix.MessageStore;
+import quickfix.MessageUtils;
+import quickfix.Responder;
+import quickfix.Session;
+import quickfix.SessionFactory;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.field.HeartBtInt;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.PossResend;
+import quickfix.field.SenderCompID;
+import quickfix.field.TargetCompID;
+
+/**
+ * QuickFIX/J's session layer for one connection: sequence numbers, resends, heartbeats and validation. It runs on the
+ * gateway's loop, with none of the library's own threads or sockets.
+ */
+final class Engine {
+    /** The library queues, without a limit, messages that come before their turn. */
+    private static final int QUEUED_SEQUENCES = 256;
+
+    private final Session session;
+    private int farSequence;
+    private int farRequests;
+
+    /** The first one reads the data dictionary, which takes too long for the loop. */
+    Engine(String logon, long token, MessageStore store, Application application, Responder responder)
+            throws ConfigError {
+        SessionSettings settings = new SessionSettings();
+        settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
+        settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
+        settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
+        // The library keeps a static map of sessions, and an account's old connection may still be in it.
+        SessionID id = new SessionID(
+                FixVersions.BEGINSTRING_FIX44,
+                field(logon, TargetCompID.FIELD),
+                field(logon, SenderCompID.FIELD),
+                Long.toHexString(token));
+        // No log: a logon holds the key.
+        LogFactory silent = new CompositeLogFactory(new LogFactory[0]);
+        session = new DefaultSessionFactory(application, unused -> store, silent).create(id, settings);
+        session.setHeartBeatInterval(Integer.parseInt(field(logon, HeartBtInt.FIELD)));
+        session.setResponder(responder);
+    }
+
+    /** A field of a message that has not been parsed, or empty. */
+    static String field(String message, int tag) {
+        return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+    }
+
+    void receive(String text) {
+        try {
+            Message message = MessageUtils.parse(session, text);
+            if (isWorthQueueing(message)) {
+                session.next(message);
+            }
+        } catch (InvalidMessage e) {
+            // FIX has a garbled message ignored. The next one shows the gap, and it is resent.
+            if (!session.isLoggedOn()) {
+                throw new MalformedException("the logon is garbled");
+            }
+        } catch (Exception e) {
+            throw new MalformedException(
+                    "the FIX engine cannot take a message: " + e.getClass().getSimpleName());
+        }
+    }
+
+    /** Before the logon and after the logout the message is only stored, for the trader to ask for. */
+    void send(Message message) {
+        session.send(message);
+    }
+
+    /** Sends a stored message again under a new sequence number. */
+    void sendAgain(String stored) {
+        try {
+            Message message = MessageUtils.parse(session, stored);
+            message.getHeader().setBoolean(PossResend.FIELD, true);
+            session.send(message);
+        } catch (InvalidMessage e) {
+            throw new IllegalStateException("a stored FIX message does not parse", e);
+        }
+    }
+
+    void sendTestRequest(String id) {
+        session.generateTestRequest(id);
+    }
+
+    boolean isLoggedOn() {
+        return session.isLoggedOn();
+    }
+
+    /** Sends heartbeats, and gives up on a silent trader. */
+    void tick() {
+        try {
+            session.next();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void close() {
+        try {
+            session.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One message far ahead is enough to start a resend, which is open-ended and so brings the others again. */
+    private boolean isWorthQueueing(Message message) throws FieldNotFound {
+        if (!message.getHeader().isSetField(MsgSeqNum.FIELD)) {
+            return true;
+        }
+        int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+        int expected = session.getExpectedTargetNum();
+        if (sequence - expected <= QUEUED_SEQUENCES) {
+            return true;
+        }
+        // Both sides may be waiting for a resend, so the trader's own request is always served.
+        String type = message.getHeader().getString(MsgType.FIELD);
+        if (type.equals(MsgType.RESEND_REQUEST) || type.equals(MsgType.LOGOUT)) {
+            if (++farRequests > QUEUED_SEQUENCES) {
+                throw new MalformedException("too many messages are far ahead of their turn");
+            }
+            return true;
+        }
+        if (farSequence >= expected) {
+            return false;
+        }
+        farSequence = sequence;
+        return true;
+    }
+}

@@ -1,0 +1,193 @@
+package io.kestrel.fix;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejReason;
+import quickfix.field.ExecType;
+import quickfix.field.LastLiquidityInd;
+import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatus;
+import quickfix.field.OrigClOrdID;
+
+/**
+ * Turns numbered reports into messages, and keeps the tickets up to date. Whether a report gives a message depends only
+ * on saved tickets and earlier reports, so a successor gives each the sequence number that it had before.
+ */
+record Executions(Tickets tickets, Replies replies) {
+    /** The message that the report gives, if any. */
+    @Nullable
+    Message apply(Report report) {
+        Ticket ticket = tickets.unfinished(report.request);
+        return switch (report.kind) {
+            case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
+            case REFUSED -> ticket == null ? null : refuse(ticket, report.outcome, report.number);
+            case MISSED ->
+                ticket == null ? null : reject(ticket, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
+            case FILL -> onFill(report);
+            case CANCELLED -> onCancelled(report);
+            case REDUCED -> onReduced(report);
+            default -> throw new IllegalStateException("a FIX session never resends, but was sent " + report);
+        };
+    }
+
+    /** The rejection of a request that never reached order management. */
+    Message notEntered(Ticket ticket) {
+        String text = "not entered: another client took over the account first";
+        if (ticket.isOrder()) {
+            ticket.end(OrdStatus.REJECTED);
+            return Replies.because(replies.execution(ticket, ExecType.REJECTED), OrdRejReason.OTHER, text);
+        }
+        return ticket.request.action == Action.CANCEL_ALL
+                ? Replies.massCancelReport(ticket, text)
+                : Replies.cancelReject(ticket, tickets.orderOf(ticket), CxlRejReason.OTHER, text);
+    }
+
+    /** Brings a ticket up to date after lost reports. {@code state} is its open order, if it has one. */
+    @Nullable
+    Message reconcile(Ticket ticket, OmsReply.@Nullable Order state) {
+        if (state != null) {
+            if (!ticket.isOrder()) {
+                ticket.enter(tickets.get(ticket.request.target));
+            }
+            ticket.update(state);
+        } else {
+            ticket.end(OrdStatus.DONE_FOR_DAY);
+        }
+        tickets.put(ticket);
+        return ticket.isOrder() ? replies.execution(ticket, ExecType.ORDER_STATUS) : null;
+    }
+
+    private @Nullable Message onAccepted(Ticket ticket, Report report) {
+        ticket.done = ticket.request.action == Action.CANCEL_ALL;
+        if (ticket.status == OrdStatus.PENDING_NEW && ticket.isOrder()) {
+            ticket.status = OrdStatus.NEW;
+        }
+        tickets.put(ticket);
+        return switch (ticket.request.action) {
+            case NEW -> replies.execution(ticket, ExecType.NEW, report.number);
+            case CANCEL_ALL -> ticket.moreParts ? null : Replies.massCancelReport(ticket, "");
+            case CANCEL, REDUCE, REPLACE -> null;
+        };
+    }
+
+    private Message refuse(Ticket ticket, Outcome outcome, long report) {
+
+        if (ticket.request.hasTarget()) {
+            return reject(ticket, CxlRejReason.OTHER, outcome.label());
+        }
+        ticket.end(OrdStatus.REJECTED);
+        tickets.put(ticket);
+        if (ticket.isOrder()) {
+            return Replies.because(
+                    replies.execution(ticket, ExecType.REJECTED, report), reasonFor(outcome), outcome.label());
+        }
+        String symbol = replies.listings().of(ticket.request.instrument).symbol();
+        return Replies.massCancelReport(ticket, symbol + ": " + outcome.label());
+    }
+
+    private Message reject(Ticket ticket, int reason, String text) {
+        ticket.done = true;
+        tickets.put(ticket);
+        return Replies.cancelReject(ticket, tickets.orderOf(ticket), reason, text);
+    }
+
+    private Message onFill(Report report) {
+        Ticket order = updated(report, report.open);
+        keep(order);
+        Listed listed = replies.listings().of(report.instrument);
+        Message fill = replies.execution(order, ExecType.TRADE, report.number);
+        fill.setString(LastQty.FIELD, listed.quantity(report.quantity));
+        fill.setString(LastPx.FIELD, listed.price(report.price));
+        fill.setInt(
+                LastLiquidityInd.FIELD,
+                report.maker ? LastLiquidityInd.ADDED_LIQUIDITY : LastLiquidityInd.REMOVED_LIQUIDITY);
+        return fill;
+    }
+
+    private Message onCancelled(Report report) {
+        Ticket order = updated(report, report.quantity);
+        Ticket cause = causeOf(report);
+        if (cause != null && cause.request.action == Action.REPLACE) {
+            order.end(Ticket.REPLACED);
+            order.amendment = cause.number();
+            keep(order);
+            cause.enter(order);
+            tickets.put(cause);
+            return caused(replies.execution(cause, ExecType.REPLACED, report.number), cause);
+        }
+        order.end(OrdStatus.CANCELED);
+        keep(order);
+        return caused(replies.execution(order, ExecType.CANCELED, report.number), finish(cause));
+    }
+
+    private Message onReduced(Report report) {
+        Ticket order = updated(report, report.open);
+        Ticket cause = finish(causeOf(report));
+        if (cause != null) {
+            tickets.rename(order, cause.clOrdId);
+        }
+        keep(order);
+        return caused(
+                replies.execution(order, cause != null ? ExecType.REPLACED : ExecType.RESTATED, report.number), cause);
+    }
+
+    private Ticket updated(Report report, long openLots) {
+        var state = new OmsReply.Order(
+                report.request,
+                report.instrument,
+                report.buy,
+                report.orderPrice,
+                openLots,
+                report.filled,
+                report.improvement);
+        Ticket known = tickets.get(report.request);
+        Ticket order = known != null && known.isOrder() ? known : Ticket.foreign(state);
+        order.update(state);
+        return order;
+    }
+
+    private void keep(Ticket order) {
+        if (!order.clOrdId.isEmpty()) {
+            tickets.put(order);
+        }
+    }
+
+    /** This session's request that named the order, if that is why it changed. */
+    private @Nullable Ticket causeOf(Report report) {
+        Ticket cause = tickets.unfinished(report.cause);
+        return cause != null && cause.request.hasTarget() && cause.request.target == report.request ? cause : null;
+    }
+
+    private @Nullable Ticket finish(@Nullable Ticket cause) {
+        if (cause != null) {
+            cause.done = true;
+            tickets.put(cause);
+        }
+        return cause;
+    }
+
+    private static Message caused(Message execution, @Nullable Ticket cause) {
+        if (cause != null) {
+            execution.setString(ClOrdID.FIELD, cause.clOrdId);
+            execution.setString(OrigClOrdID.FIELD, cause.origClOrdId);
+        }
+        return execution;
+    }
+
+    private static int reasonFor(Outcome outcome) {
+        return switch (outcome) {
+            case HALTED, CANCEL_ONLY -> OrdRejReason.EXCHANGE_CLOSED;
+            case INSUFFICIENT_FUNDS, RATE_LIMITED, TOO_MANY_ORDERS -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
+            case INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
+            default -> OrdRejReason.OTHER;
+        };
+    }
+}

@@ -1,0 +1,209 @@
+package io.kestrel.fix;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.ReportCursor;
+import io.kestrel.gateway.text.TextConnection;
+import io.kestrel.gateway.text.TextServer;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Worker;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import quickfix.FixVersions;
+import quickfix.Message;
+import quickfix.field.BeginString;
+import quickfix.field.HeartBtInt;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.Password;
+import quickfix.field.SenderCompID;
+import quickfix.field.SendingTime;
+import quickfix.field.Symbol;
+import quickfix.field.TargetCompID;
+import quickfix.field.Text;
+
+/** One FIX connection: logs on to its account, loads the session that is kept there, and carries it on. */
+final class FixConnection extends TextConnection<String> {
+    /** A logon's user-defined field that asks for cancel-on-disconnect with {@code Y}. */
+    static final int CANCEL_ON_DISCONNECT = 8013;
+
+    private static final long TICK_NS = 200_000_000;
+
+    private final Worker setUp;
+    private final Report report = new Report();
+    private final long token;
+    private String logon = "";
+    private @Nullable Conversation conversation;
+    private boolean open;
+
+    FixConnection(TextServer server, Channel channel, Worker setUp) {
+        super(server, channel, String.class);
+        this.setUp = setUp;
+        this.token = TraderMessage.Logon.token(server.loop().random().nextLong(), 1);
+    }
+
+    @Override
+    protected void onFirst(String message) {
+        for (int field : new int[] {SenderCompID.FIELD, TargetCompID.FIELD}) {
+            if (!Engine.field(message, field).matches("[ -~]{1," + OrderEntry.MAX_ID_CHARS + "}")) {
+                throw new MalformedException("SenderCompID and TargetCompID need 1 to 64 printable characters");
+            }
+        }
+        logon = message;
+        if (!Engine.field(message, MsgType.FIELD).equals(MsgType.LOGON)) {
+            throw new MalformedException("the first message must be a Logon");
+        }
+        String heartbeatS = Engine.field(message, HeartBtInt.FIELD);
+        if (!heartbeatS.matches("0*[1-9][0-9]{0,2}")) {
+            throw new MalformedException("HeartBtInt must be from 1 to 300");
+        }
+        boolean cancels = Engine.field(message, CANCEL_ON_DISCONNECT).equals("Y");
+        logOn(
+                Engine.field(message, Password.FIELD),
+                new TraderMessage.Logon(
+                        TraderMessage.VERSION,
+                        token,
+                        true,
+                        false,
+                        0,
+                        0,
+                        cancels,
+                        1_000 * Integer.parseInt(heartbeatS)));
+    }
+
+    /** Every earlier connection is now fenced, so the notebook and the account's requests stand still. */
+    @Override
+    public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
+        Notebook notebook = new Notebook(session(), token);
+        refreshListings(() -> notebook.load(writersLastRequest -> {
+            var loaded =
+                    new Conversation(notebook, session().account(), session().listings(), loggedOn, writersLastRequest);
+            setUp.call(
+                    () -> new Engine(logon, token, loaded.store, loaded, loaded.outbox),
+                    engine -> resume(loaded, engine));
+        }));
+    }
+
+    private void resume(Conversation loaded, Engine engine) {
+        if (isClosed()) {
+            engine.close();
+            return;
+        }
+        loaded.start(engine, server.loop().nanoTime());
+        conversation = loaded;
+        session().sendReportsAfter(loaded.store.reports());
+        answerLogon();
+    }
+
+    private void answerLogon() {
+        open = true;
+        try {
+            conversation().engine().receive(logon);
+        } catch (MalformedException e) {
+            endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
+        }
+        if (!conversation().engine().isLoggedOn()) {
+            conversation().outbox.disconnect();
+        }
+        serveSoon();
+        server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
+    }
+
+    private void tick() {
+        if (!isClosed()) {
+            conversation().engine().tick();
+            serveSoon();
+            server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
+        }
+    }
+
+    @Override
+    protected boolean isReady() {
+        return open && conversation().takesMessages();
+    }
+
+    @Override
+    protected String symbolOf(String message) {
+        return Engine.field(message, Symbol.FIELD);
+    }
+
+    @Override
+    protected void onMessage(String message) {
+        conversation().engine().receive(message);
+    }
+
+    @Override
+    protected void afterTurn() {
+        if (!open) {
+            return;
+        }
+        Outbox outbox = conversation().outbox;
+        outbox.release(session()::submit, this::writeText);
+        conversation().work(server.loop().nanoTime(), this::serveSoon);
+        if (outbox.isDisconnected() && outbox.isEmpty()) {
+            end(CloseCause.SILENT, "the FIX session has logged out or timed out");
+        }
+    }
+
+    /** A session that cannot take reports now looks like a slow reader, and is caught up later in the same way. */
+    @Override
+    public long queuedBytes() {
+        return !open || conversation().takesReports() ? super.queuedBytes() : Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void sendReport(long streamId, Reader bytes) {
+        conversation().onReport(report.read(bytes), streamId);
+        serveSoon();
+    }
+
+    @Override
+    public void send(TraderMessage message) {
+        if (message instanceof TraderMessage.Snapshot part) {
+            conversation().onSnapshot(part);
+        } else {
+            conversation().onReportsLost();
+        }
+        serveSoon();
+    }
+
+    /** Once the session is over it cannot save a sequence number, so only a refused logon is told why. */
+    @Override
+    protected void onClose(TraderMessage.Closed closed) {
+        if (conversation != null) {
+            conversation.engine().close();
+        }
+        if (open && closed.cause() != CloseCause.SILENT) {
+            server.loop().log("closing the FIX session of account " + session().account() + ": " + closed.detail());
+        } else if (!open && !logon.isEmpty() && !closed.cause().isRetryable()) {
+            writeText(refusal(closed).toString());
+        }
+    }
+
+    private Message refusal(TraderMessage.Closed closed) {
+        Message logout = Replies.message(MsgType.LOGOUT);
+        logout.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+        logout.getHeader().setString(SenderCompID.FIELD, Engine.field(logon, TargetCompID.FIELD));
+        logout.getHeader().setString(TargetCompID.FIELD, Engine.field(logon, SenderCompID.FIELD));
+        logout.getHeader().setInt(MsgSeqNum.FIELD, 1);
+        logout.getHeader().setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC), true);
+        logout.setString(Text.FIELD, closed.cause().label() + ": " + closed.detail());
+        return logout;
+    }
+
+    private void writeText(String text) {
+        write(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.ISO_8859_1)));
+    }
+
+    private Conversation conversation() {
+        return requireNonNull(conversation);
+    }
+}

@@ -1,0 +1,77 @@
+package io.kestrel.fix;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.gateway.session.Listings;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import quickfix.FieldNotFound;
+import quickfix.Message;
+import quickfix.field.ExecInst;
+import quickfix.field.MaxFloor;
+import quickfix.field.MinQty;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdType;
+import quickfix.field.OrderQty;
+import quickfix.field.Price;
+import quickfix.field.Side;
+import quickfix.field.StopPx;
+import quickfix.field.Symbol;
+
+/** The terms of a NewOrderSingle or an OrderCancelReplaceRequest, in ticks and lots. */
+record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, long price, long lots) {
+    private static final int TIME_IN_FORCE = quickfix.field.TimeInForce.FIELD;
+
+    /** A rejection's reason is an OrdRejReason. */
+    static OrderTerms of(Message order, Listings listings, TimeInForce usualTif) throws FieldNotFound, Rejection {
+        Listed listed = listings.of(order.getString(Symbol.FIELD));
+        Rejection.unless(listed.id() != 0, OrdRejReason.UNKNOWN_SYMBOL, "unknown symbol");
+        char side = order.getChar(Side.FIELD);
+        supported(side == Side.BUY || side == Side.SELL, "Side must be 1 (buy) or 2 (sell)");
+        char type = order.getChar(OrdType.FIELD);
+        supported(type == OrdType.LIMIT || type == OrdType.MARKET, "OrdType must be 2 (limit) or 1 (market)");
+        supported(order.isSetField(Price.FIELD), "Price is needed; for a market order it is the worst that you accept");
+        long price = listed.ticks(order.getString(Price.FIELD));
+        Rejection.unless(price > 0, OrdRejReason.OTHER, "Price must be a positive multiple of " + listed.price(1));
+        long lots = listed.lots(order.getOptionalString(OrderQty.FIELD).orElse(""));
+        Rejection.unless(
+                lots > 0,
+                OrdRejReason.INCORRECT_QUANTITY,
+                "OrderQty must be a positive multiple of " + listed.quantity(1));
+        for (int field : new int[] {MinQty.FIELD, MaxFloor.FIELD, StopPx.FIELD}) {
+            supported(!order.isSetField(field), "MinQty, MaxFloor and StopPx are not supported");
+        }
+        boolean market = type == OrdType.MARKET;
+        return new OrderTerms(listed.id(), side == Side.BUY, market, tifOf(order, market, usualTif), price, lots);
+    }
+
+    void writeTo(Request request) {
+        request.instrument = instrument;
+        request.buy = buy;
+        request.tif = tif;
+        request.price = price;
+        request.quantity = lots;
+    }
+
+    private static TimeInForce tifOf(Message order, boolean market, TimeInForce usual) throws FieldNotFound, Rejection {
+        TimeInForce tif = switch (order.getOptionalString(TIME_IN_FORCE).orElse("")) {
+            case "" -> usual;
+            case "0", "1" -> TimeInForce.GTC;
+            case "3" -> TimeInForce.IOC;
+            case "4" -> TimeInForce.FOK;
+            default ->
+                throw new Rejection(OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, "TimeInForce must be 0, 1, 3 or 4");
+        };
+        boolean rests = tif == TimeInForce.GTC || tif == TimeInForce.POST;
+        if (order.isSetField(ExecInst.FIELD)) {
+            supported(
+                    order.getString(ExecInst.FIELD).equals("6") && rests && !market,
+                    "ExecInst must be 6 (post only), on a limit order that may rest");
+            return TimeInForce.POST;
+        }
+        return market && rests ? TimeInForce.IOC : tif;
+    }
+
+    private static void supported(boolean condition, String rule) throws Rejection {
+        Rejection.unless(condition, OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, rule);
+    }
+}

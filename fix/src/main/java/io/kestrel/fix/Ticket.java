@@ -1,0 +1,144 @@
+package io.kestrel.fix;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Writer;
+import java.math.BigInteger;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.OrdStatus;
+
+/** What FIX needs to remember about one request, and about its order if it enters one. */
+final class Ticket {
+    /** The {@link #status} of an order that a replace has ended. It is never sent. */
+    static final char REPLACED = '5';
+
+    private static final Codec<String> TEXT = Codec.of(String.class);
+
+    final Request request;
+    /** Empty for another client's order. */
+    final String clOrdId;
+    /** The ClOrdID that the request named. For a mass cancel, its MassCancelRequestType. */
+    String origClOrdId = "";
+
+    /** A mass cancel takes a request for each instrument, and is reported when the last is accepted. */
+    boolean moreParts;
+    /** Whether nothing more will be reported about it. */
+    boolean done;
+
+    /** The first request of the order's chain of replaces. Zero until a replace has entered its order. */
+    long orderId;
+    /** The order's present ClOrdID, which a reduction changes. */
+    String liveClOrdId = "";
+
+    char status = OrdStatus.PENDING_NEW;
+    boolean market;
+    /** The latest request to reduce or replace the order. */
+    long amendment;
+
+    long orderLots;
+    long openLots;
+    long filledLots;
+    BigInteger cost = BigInteger.ZERO;
+    /** The part of the fills that belongs to the orders which this one replaced. */
+    long carriedLots;
+
+    BigInteger carriedCost = BigInteger.ZERO;
+
+    Ticket(Request request, String clOrdId) {
+        this.request = request;
+        this.clOrdId = clOrdId;
+    }
+
+    /** An order that was entered over another protocol. */
+    static Ticket foreign(OmsReply.Order state) {
+        Request request = new Request();
+        request.number = state.request();
+        request.instrument = state.instrument();
+        request.buy = state.buy();
+        request.price = state.price();
+        Ticket order = new Ticket(request, "");
+        order.orderId = state.request();
+        return order;
+    }
+
+    long number() {
+        return request.number;
+    }
+
+    boolean isOrder() {
+        return orderId != 0;
+    }
+
+    /** Makes this the order that follows {@code replaced}, or the first of its chain. */
+    void enter(@Nullable Ticket replaced) {
+        orderId = replaced == null ? number() : replaced.orderId;
+        liveClOrdId = clOrdId;
+        carriedLots = replaced == null ? 0 : replaced.filledLots;
+        carriedCost = replaced == null ? BigInteger.ZERO : replaced.cost;
+        filledLots = carriedLots;
+        cost = carriedCost;
+        openLots = request.quantity;
+        orderLots = carriedLots + openLots;
+        if (replaced != null) {
+            status = carriedLots > 0 ? OrdStatus.PARTIALLY_FILLED : OrdStatus.NEW;
+        }
+    }
+
+    /** Takes the engine's view of the order, which knows nothing of the orders that it replaced. */
+    void update(OmsReply.Order state) {
+        openLots = state.open();
+        filledLots = carriedLots + state.filled();
+        orderLots = filledLots + openLots;
+        cost = carriedCost.add(Listed.cost(state.buy(), state.price(), state.filled(), state.improvement()));
+        status = openLots == 0 ? OrdStatus.FILLED : filledLots > 0 ? OrdStatus.PARTIALLY_FILLED : OrdStatus.NEW;
+        done |= openLots == 0;
+    }
+
+    void end(char lastStatus) {
+        status = lastStatus;
+        openLots = 0;
+        done = true;
+    }
+
+    DirectBuffer encode() {
+        Writer out = new Writer(96);
+        request.write(out);
+        TEXT.write(clOrdId, out);
+        TEXT.write(origClOrdId, out);
+        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0)).varint(orderId);
+        if (isOrder()) {
+            TEXT.write(liveClOrdId, out).u8(status).varint(amendment);
+            out.varint(orderLots).varint(openLots).varint(filledLots).varint(carriedLots);
+            TEXT.write(cost.toString(), out);
+            TEXT.write(carriedCost.toString(), out);
+        }
+        return out.view();
+    }
+
+    static Ticket decode(DirectBuffer bytes) {
+        Reader in = new Reader().wrap(bytes);
+        Ticket ticket = new Ticket(new Request().read(in), TEXT.read(in));
+        ticket.origClOrdId = TEXT.read(in);
+        int flags = in.u8();
+        ticket.moreParts = (flags & 1) != 0;
+        ticket.done = (flags & 2) != 0;
+        ticket.market = (flags & 4) != 0;
+        ticket.orderId = in.varint();
+        if (ticket.isOrder()) {
+            ticket.liveClOrdId = TEXT.read(in);
+            ticket.status = (char) in.u8();
+            ticket.amendment = in.varint();
+            ticket.orderLots = in.varint();
+            ticket.openLots = in.varint();
+            ticket.filledLots = in.varint();
+            ticket.carriedLots = in.varint();
+            ticket.cost = new BigInteger(TEXT.read(in));
+            ticket.carriedCost = new BigInteger(TEXT.read(in));
+        }
+        return ticket;
+    }
+}
