@@ -141,6 +141,13 @@ class HandshakeTest {
         }
     }
 
+    /** Keys in traders' hands must outlive any change here. The value is from Python's hmac module. */
+    @Test
+    void keysDeriveAsDocumented() {
+        assertThat(KEY)
+                .isEqualTo("trade:42:1:4a995cdb:3df76b930c0dbd5ddcc1b8a8618ba268b6da0b279d0aead64477888aa8e4190a");
+    }
+
     @Test
     void aSubjectCannotSpillIntoTheOtherFields() {
         assertThatThrownBy(() -> KEYS.issue(new Identity(Scope.READ, "a:1", 1))).hasMessageContaining("'a:1'");
