@@ -43,12 +43,21 @@ final class LayoutOptions {
     @Option(names = "--tls", description = "Use TLS on loopback too. Other addresses always do.")
     private boolean tls;
 
+    @Option(
+            names = "--kafka",
+            paramLabel = "HOST:PORT",
+            description = "Publish to these Kafka bootstrap servers, separated by commas, and run no bus nodes.")
+    private @Nullable String kafka;
+
     Layout toLayout() {
         Layout layout = new Layout().tlsOnLoopback(tls);
         choices()
                 .forEach(choice -> Optional.ofNullable(choice.given())
                         .ifPresent(value -> choice.set().accept(layout, value)));
-        return layout;
+        if (kafka != null && busGroups != null) {
+            throw new IllegalArgumentException("--bus-groups is for the built-in bus, which --kafka replaces");
+        }
+        return kafka == null ? layout : layout.kafka(kafka);
     }
 
     /** Options describe a cluster, so on an existing one they must be true of it. */
@@ -56,6 +65,10 @@ final class LayoutOptions {
         if (tls && !cluster.config().tlsOnLoopback()) {
             throw new IllegalArgumentException(
                     "--tls contradicts " + cluster.file() + ", which does not set tls_on_loopback");
+        }
+        if (kafka != null && !kafka.equals(cluster.config().kafka())) {
+            throw new IllegalArgumentException("--kafka " + kafka + " contradicts " + cluster.file()
+                    + "; leave the option out, or use a new folder");
         }
         for (Choice choice : choices()) {
             int actual = choice.get().applyAsInt(cluster.config());

@@ -5,6 +5,7 @@ import io.kestrel.client.Connections;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
+import io.kestrel.kafka.KafkaEndpoints;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
@@ -16,8 +17,10 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.stream.BusAccess;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -55,15 +58,22 @@ final class NodeCommand extends ClusterCommand {
             switch (node.group()) {
                 case NodeConfig.GATEWAY -> runGateway(cluster, loop, key);
                 case NodeConfig.LEDGER -> runLedger(cluster, loop);
-                default -> runReplica(cluster.config(), loop, key);
+                default -> runReplica(cluster, loop, key);
             }
         }
     }
 
-    private void runReplica(ClusterConfig config, EventLoop loop, Key key) throws IOException {
+    private void runReplica(Cluster cluster, EventLoop loop, Key key) throws IOException {
+        ClusterConfig config = cluster.config();
         try (FileDisk disk = FileDisk.lock(config.node(name).dataDir())) {
             SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
-            loop.call(() -> new Node(loop, config, name, key, disk, witness));
+            if (config.kafka().isEmpty()) {
+                loop.call(() -> new Node(loop, config, name, key, disk, witness));
+            } else {
+                Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
+                BusAccess kafka = new KafkaEndpoints(cluster.kafka(), margin, loop, loop::log);
+                loop.call(() -> new Node(loop, config, name, key, disk, witness, kafka));
+            }
             loop.awaitEnd();
         }
     }

@@ -58,6 +58,14 @@ public final class KafkaBus implements Bus {
         });
     }
 
+    /** For a cluster that was only a trial: its topics would never expire. */
+    public void deleteTopics(Duration timeout) {
+        retry(timeout, () -> {
+            new Topics(brokers).delete(streams);
+            return true;
+        });
+    }
+
     @Override
     public StreamReader read(String stream, Chain from) {
         var reader = new TopicReader(brokers, stream, landmarksOf(stream));

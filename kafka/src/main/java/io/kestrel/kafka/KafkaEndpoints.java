@@ -1,7 +1,9 @@
 package io.kestrel.kafka;
 
+import io.kestrel.stream.BusAccess;
 import io.kestrel.stream.Receiver;
 import io.kestrel.stream.Source;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -9,24 +11,33 @@ import java.util.function.Consumer;
  * A node's receivers and sources on Kafka. Each has threads of its own, which connect at once, so that a follower is
  * ready when it comes to lead.
  */
-public final class KafkaEndpoints implements AutoCloseable {
+public final class KafkaEndpoints implements BusAccess, AutoCloseable {
     private final Brokers brokers;
+    private final Duration trimMargin;
     private final Executor loop;
     private final Background background;
 
     /** Callbacks and {@code log} run on the loop. */
-    public KafkaEndpoints(KafkaSettings settings, Executor loop, Consumer<String> log) {
+    public KafkaEndpoints(KafkaSettings settings, Duration trimMargin, Executor loop, Consumer<String> log) {
         this.brokers = new Brokers(settings);
+        this.trimMargin = trimMargin;
         this.loop = loop;
         this.background = new Background(brokers, loop, log);
     }
 
+    @Override
     public Receiver receiver(String stream) {
         return new KafkaReceiver(brokers, stream, loop, background);
     }
 
+    @Override
     public Source source(String stream, String consumer) {
         return new KafkaSource(brokers, stream, consumer, loop, background);
+    }
+
+    @Override
+    public long trimMarginNs() {
+        return trimMargin.toNanos();
     }
 
     @Override

@@ -59,6 +59,14 @@ final class Topics {
         topics.forEach((topic, rules) -> check(topic, rules, replicas));
     }
 
+    void delete(List<String> streams) {
+        List<String> topics =
+                new ArrayList<>(List.of(brokers.settings().registry().topic()));
+        streams.forEach(stream -> topics.add(brokers.settings().name(stream)));
+        topics.retainAll(Brokers.await(brokers.admin().listTopics().names()));
+        Brokers.await(brokers.admin().deleteTopics(topics).all());
+    }
+
     /** Settings can change at any time, so publishers check again and again. */
     void checkStream(String stream) {
         String topic = brokers.settings().name(stream);

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Receiver;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +34,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
     private long sentId = -1;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
-        this.endpoints = new KafkaEndpoints(settings, loop, event -> {});
+        this.endpoints = new KafkaEndpoints(settings, Duration.ZERO, loop, event -> {});
         this.receiver = endpoints.receiver(stream);
         this.history = history;
         this.epoch = new Epoch(settings.cluster(), generation, term);

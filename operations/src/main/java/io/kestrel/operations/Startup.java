@@ -37,7 +37,11 @@ final class Startup {
         require(this::hasLeaders);
         Setup.run(cluster);
         require(Startup::takesTraders);
-        holdsWithin(STRAGGLERS, status -> status.nodes().stream().allMatch(NodeState::isHealthy));
+        holdsWithin(
+                STRAGGLERS,
+                status -> status.nodes().stream().allMatch(NodeState::isHealthy)
+                        && status.streams().stream()
+                                .allMatch(stream -> stream.stuck().isEmpty()));
         return cluster.status();
     }
 

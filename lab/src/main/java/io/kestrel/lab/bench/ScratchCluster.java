@@ -1,7 +1,9 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.client.Bus;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.kafka.KafkaBus;
 import io.kestrel.lab.ExitHook;
 import io.kestrel.lab.Threads;
 import io.kestrel.operations.Cluster;
@@ -14,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +108,7 @@ public final class ScratchCluster implements AutoCloseable {
         users.forEach(Thread::interrupt);
         users.forEach(Threads::join);
         try (cluster) {
+            Bus bus = cluster.config().kafka().isEmpty() ? null : cluster.bus();
             for (NodeConfig node : cluster.config().nodes()) {
                 cluster.process(node.name()).kill();
             }
@@ -118,6 +122,9 @@ public final class ScratchCluster implements AutoCloseable {
             }
             if (!keepLogs) {
                 Files.delete(folder);
+            }
+            if (bus instanceof KafkaBus kafka) {
+                kafka.deleteTopics(Duration.ofSeconds(10));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
