@@ -79,6 +79,7 @@ public final class Kestrel {
             CheckCommand.class,
             VerifyCommand.class,
             SimulateCommand.class,
+            BenchBookCommand.class,
             CommandLine.HelpCommand.class);
 
     private Kestrel() {}

@@ -10,9 +10,9 @@ import java.util.Arrays;
  * requests can make a finding stale, so the matcher treats each as a hint.
  */
 final class Batch {
-    static final int CAPACITY = 64;
+    static final int CAPACITY = 128;
 
-    private static final int MAKERS_TOUCHED = 3;
+    private static final int MAKERS_TOUCHED = 4;
 
     /** A request and its findings. */
     static final class Item {
@@ -27,27 +27,48 @@ final class Batch {
         /** The likely target, or for a new order the start of its owner's ring. */
         int order;
 
-        /** Where the order would rest. */
-        int leaf;
+        /** The key that is sought in a tree, and the node that the search has reached. */
+        long key;
+
+        int node;
+
+        /** Where the order would rest, if that was sought. */
+        int leaf() {
+            return key == Queues.FRONT ? Queues.NO_LEAF : -node;
+        }
+    }
+
+    /** Some of the items, so that a loop over them has no need to ask what each one is. */
+    private static final class Selection {
+        final int[] items = new int[CAPACITY];
+        int size;
+
+        void add(int item) {
+            items[size++] = item;
+        }
     }
 
     private final Item[] items = new Item[CAPACITY];
-    private final Queues queues;
+    private final Selection amending = new Selection();
+    private final Selection resting = new Selection();
+    private final Selection taking = new Selection();
+    private final int[] searching = new int[CAPACITY];
+    private final Books books;
+    private final Orders orders;
+    private final Leaves leaves;
+    private final Branches branches;
     private final OrderIndex index;
     private int size;
-
-    // The searches down the trees: for which item (or -1 for a side's front), for which key, and how far they have got.
-    private final int[] searchItems = new int[CAPACITY];
-    private final long[] searchKeys = new long[CAPACITY];
-    private final int[] searchNodes = new int[CAPACITY];
-    private final int[] unfinished = new int[CAPACITY];
     private int searches;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
     private long touched;
 
     Batch(Queues queues, OrderIndex index) {
-        this.queues = queues;
+        books = queues.books;
+        orders = queues.orders;
+        leaves = queues.leaves;
+        branches = queues.branches;
         this.index = index;
         Arrays.setAll(items, at -> new Item());
     }
@@ -62,7 +83,9 @@ final class Batch {
 
     void clear() {
         size = 0;
-        searches = 0;
+        amending.size = 0;
+        resting.size = 0;
+        taking.size = 0;
     }
 
     /** Adds nothing if the message is malformed. */
@@ -70,99 +93,135 @@ final class Batch {
         Item item = items[size];
         Request request = item.request.read(message);
         item.sequence = sequence;
-        item.book = queues.books.book(request.instrument);
+        item.book = books.book(request.instrument);
         item.ownerHash = OrderIndex.ownerHash(request.account, request.instrument);
-        item.requestHash =
-                OrderIndex.requestHash(request.account, request.hasTarget() ? request.target : request.number);
-        item.leaf = Queues.NO_LEAF;
+        if (request.hasTarget()) {
+            item.requestHash = OrderIndex.requestHash(request.account, request.target);
+            amending.add(size);
+        } else {
+            item.requestHash = OrderIndex.requestHash(request.account, request.number);
+        }
         if (request.entersOrder()) {
-            int side = Books.side(item.book, request.buy);
-            int makers = Books.opposite(side);
-            boolean mayTake = queues.books.bestBound(makers) <= Books.key(makers, request.price);
-            searchItems[searches] = mayTake ? -1 : size;
-            searchKeys[searches] = mayTake ? Queues.FRONT : Books.key(side, request.price);
-            searchNodes[searches++] = queues.books.root(mayTake ? makers : side);
+            beginSearch(item, request);
         }
         size++;
     }
 
+    private void beginSearch(Item item, Request request) {
+        int side = Books.side(item.book, request.buy);
+        int makers = Books.opposite(side);
+        if (books.bestBound(makers) <= Books.key(makers, request.price)) {
+            item.key = Queues.FRONT;
+            item.node = books.root(makers);
+            taking.add(size);
+        } else {
+            item.key = Books.key(side, request.price);
+            item.node = books.root(side);
+            resting.add(size);
+        }
+        searching[searches] = size;
+        searches += isBranch(item.node);
+    }
+
     void lookAhead() {
-        touched = touchIndex() + descend() + findOrders() + touchLeaves() + touchNeighbours();
+        touchIndex();
+        while (searches > 0) {
+            touchBranches();
+            descendOneLevel();
+        }
+        findRings();
+        findTargets();
+        touchOrders();
+        touchRestingPlaces();
+        touchTargetLeaves();
+        touchMakers();
     }
 
-    private long touchIndex() {
-        long sum = 0;
-        for (int at = 0; at < size; at++) {
-            sum += index.touch(items[at].ownerHash, items[at].requestHash);
-        }
-        return sum;
-    }
-
-    private long descend() {
-        Branches branches = queues.branches;
-        long sum = 0;
-        int count = 0;
-        for (int search = 0; search < searches; search++) {
-            unfinished[count] = search;
-            count += -searchNodes[search] >>> 31;
-        }
-        while (count > 0) {
-            for (int at = 0; at < count; at++) {
-                sum += branches.touch(searchNodes[unfinished[at]]);
-            }
-            int left = 0;
-            for (int at = 0; at < count; at++) {
-                int search = unfinished[at];
-                searchNodes[search] = branches.childFor(searchNodes[search], searchKeys[search]);
-                unfinished[left] = search;
-                left += -searchNodes[search] >>> 31;
-            }
-            count = left;
-        }
-        return sum;
-    }
-
-    private long findOrders() {
-        for (int at = 0; at < size; at++) {
-            Item item = items[at];
-            item.order = item.request.hasTarget()
-                    ? index.guess(item.ownerHash, item.requestHash)
-                    : index.oldest(item.ownerHash);
-        }
-        long sum = 0;
-        for (int at = 0; at < size; at++) {
-            sum += queues.orders.touch(items[at].order);
-        }
-        return sum;
-    }
-
-    private long touchLeaves() {
-        long sum = 0;
-        for (int search = 0; search < searches; search++) {
-            sum += queues.leaves.touch(-searchNodes[search]);
-        }
-        return sum;
-    }
-
-    private long touchNeighbours() {
-        Orders orders = queues.orders;
+    private void touchIndex() {
         long sum = 0;
         for (int at = 0; at < size; at++) {
             Item item = items[at];
-            int isTarget = item.request.hasTarget() ? -1 : 0;
-            sum += queues.leaves.touch(Leaves.leafAt(orders.place(item.order)) & isTarget);
-            sum += orders.newer(orders.older(item.order));
+            sum += index.touch(item.ownerHash, item.requestHash);
         }
-        for (int search = 0; search < searches; search++) {
-            int leaf = -searchNodes[search];
-            if (searchItems[search] >= 0) {
-                items[searchItems[search]].leaf = leaf;
-            } else {
-                for (int rank = 0; rank < MAKERS_TOUCHED; rank++) {
-                    sum += orders.touch(queues.leaves.order(leaf, rank));
-                }
+        touched = sum;
+    }
+
+    private void touchBranches() {
+        long sum = 0;
+        for (int at = 0; at < searches; at++) {
+            sum += branches.touch(items[searching[at]].node);
+        }
+        touched = sum;
+    }
+
+    private void descendOneLevel() {
+        int left = 0;
+        for (int at = 0; at < searches; at++) {
+            int search = searching[at];
+            Item item = items[search];
+            int node = branches.childFor(item.node, item.key);
+            item.node = node;
+            searching[left] = search;
+            left += isBranch(node);
+        }
+        searches = left;
+    }
+
+    private void findRings() {
+        for (int at = 0; at < resting.size; at++) {
+            Item item = items[resting.items[at]];
+            item.order = index.oldest(item.ownerHash);
+        }
+    }
+
+    private void findTargets() {
+        for (int at = 0; at < amending.size; at++) {
+            Item item = items[amending.items[at]];
+            item.order = index.guess(item.ownerHash, item.requestHash);
+        }
+    }
+
+    private void touchOrders() {
+        long sum = 0;
+        for (int at = 0; at < size; at++) {
+            sum += orders.touch(items[at].order);
+        }
+        for (int at = 0; at < taking.size; at++) {
+            sum += leaves.touch(-items[taking.items[at]].node);
+        }
+        touched = sum;
+    }
+
+    private void touchRestingPlaces() {
+        long sum = 0;
+        for (int at = 0; at < resting.size; at++) {
+            Item item = items[resting.items[at]];
+            sum += leaves.touch(-item.node) + orders.newer(orders.older(item.order));
+        }
+        touched = sum;
+    }
+
+    private void touchTargetLeaves() {
+        long sum = 0;
+        for (int at = 0; at < amending.size; at++) {
+            sum += leaves.touch(Leaves.leafAt(orders.place(items[amending.items[at]].order)));
+        }
+        touched = sum;
+    }
+
+    private void touchMakers() {
+        long sum = 0;
+        for (int at = 0; at < taking.size; at++) {
+            int leaf = -items[taking.items[at]].node;
+            for (int rank = 0; rank < MAKERS_TOUCHED; rank++) {
+                sum += orders.touch(leaves.order(leaf, rank));
             }
         }
-        return sum;
+        touched = sum;
+    }
+
+    /** One or zero, to be added without a jump. */
+    private static int isBranch(int node) {
+        return -node >>> 31;
     }
 }

@@ -1,7 +1,10 @@
 package io.kestrel.matching;
 
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
+import java.util.Arrays;
 
 /**
  * Each instrument's book, made when it is first named. A book has two sides, each known by one number. On a side,
@@ -11,17 +14,37 @@ final class Books {
     /** Above every key. */
     static final long NO_KEY = 0;
 
+    private static final int SMALL_INSTRUMENTS = 1 << 17;
     private static final int ROOT = 0;
-    private static final int BEST_BOUND = 2;
+    private static final int BEST_BOUND = 1;
+    private static final int SIDE_WORDS = 2;
 
     private final Table books;
+    private final LongArray sides;
+
+    /** A cache of {@link #books} for small instrument numbers. */
+    private int[] smallBooks = new int[0];
 
     Books(Memory memory) {
-        books = new Table(memory, 4);
+        books = new Table(memory, 0);
+        sides = memory.array(0);
     }
 
     int book(int instrument) {
-        return books.findOrInsert(instrument, 0);
+        int book = instrument < smallBooks.length ? smallBooks[instrument] : Pool.NONE;
+        return book == Pool.NONE ? findOrOpen(instrument) : book;
+    }
+
+    private int findOrOpen(int instrument) {
+        int book = books.findOrInsert(instrument, 0);
+        sides.grow(side(book + 1, false) * SIDE_WORDS);
+        if (instrument < SMALL_INSTRUMENTS) {
+            if (instrument >= smallBooks.length) {
+                smallBooks = Arrays.copyOf(smallBooks, 2 * instrument + 1);
+            }
+            smallBooks[instrument] = book;
+        }
+        return book;
     }
 
     static int side(int book, boolean buy) {
@@ -43,23 +66,24 @@ final class Books {
     }
 
     static long price(int side, long key) {
-        return (side & 1) == 1 ? -key : key & Long.MAX_VALUE;
+        long buy = -(side & 1);
+        return ((key ^ buy) - buy) & Long.MAX_VALUE;
     }
 
     int root(int side) {
-        return (int) books.get(bookOf(side), ROOT + (side & 1));
+        return (int) sides.get(side * SIDE_WORDS + ROOT);
     }
 
     void setRoot(int side, int node) {
-        books.set(bookOf(side), ROOT + (side & 1), node);
+        sides.set(side * SIDE_WORDS + ROOT, node);
     }
 
     /** No order on the side has a lower key. Cancels leave it behind, and the next taker to reach it corrects it. */
     long bestBound(int side) {
-        return books.get(bookOf(side), BEST_BOUND + (side & 1));
+        return sides.get(side * SIDE_WORDS + BEST_BOUND);
     }
 
     void setBestBound(int side, long key) {
-        books.set(bookOf(side), BEST_BOUND + (side & 1), key);
+        sides.set(side * SIDE_WORDS + BEST_BOUND, key);
     }
 }

@@ -1,5 +1,10 @@
 package io.kestrel.matching;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putInt;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -11,12 +16,9 @@ final class Branches {
     static final int NONE = Pool.NONE;
     static final int FANOUT = 16;
 
-    /** Words. Unused separators are {@link Books#NO_KEY}. */
-    private static final int SEPARATORS = 0;
-
-    // Ints.
-    private static final int PARENT = 30;
-    private static final int COUNT = 31;
+    // Word i, from 1, is the separator before child i, or NO_KEY when there is no such child. The rest are ints.
+    private static final int COUNT = 0;
+    private static final int PARENT = 1;
     private static final int CHILDREN = 32;
 
     private static final int SUMMED = 1 << 8;
@@ -31,8 +33,10 @@ final class Branches {
 
     int create(int firstChild) {
         int branch = pool.allocate();
-        pool.setInt(branch, COUNT, 1);
-        adopt(branch, 0, firstChild);
+        long record = pool.edit(branch);
+        putInt(record, COUNT, 1);
+        putInt(record, CHILDREN, firstChild);
+        setParent(firstChild, branch);
         return branch;
     }
 
@@ -41,53 +45,72 @@ final class Branches {
     }
 
     int count(int branch) {
-        return pool.getInt(branch, COUNT) & ~SUMMED;
+        return getInt(pool.view(branch), COUNT) & ~SUMMED;
     }
 
     int child(int branch, int index) {
-        return pool.getInt(branch, CHILDREN + index);
+        return getInt(pool.view(branch), CHILDREN + index);
     }
 
-    /** The child in which a new order with this key belongs. */
+    /** The child in which a new order with this key belongs, by a binary search with no jump to mispredict. */
     int childFor(int branch, long key) {
-        return child(branch, pool.countAtMost(branch, SEPARATORS, FANOUT - 1, key));
+        long record = pool.view(branch);
+        long index = 8 & atMost(getLong(record, 8), key);
+        index += 4 & atMost(getLong(record, index + 4), key);
+        index += 2 & atMost(getLong(record, index + 2), key);
+        index += 1 & atMost(getLong(record, index + 1), key);
+        return getInt(record, CHILDREN + index);
+    }
+
+    /** All ones or all zeros. Keys are negative and no separator is positive, so this cannot overflow. */
+    private static long atMost(long separator, long key) {
+        return ~(key - separator) >> 63;
     }
 
     int indexOf(int branch, int child) {
-        int index = 0;
-        while (child(branch, index) != child) {
-            index++;
+        long record = pool.view(branch);
+        for (int index = 0; index < FANOUT; index++) {
+            if (getInt(record, CHILDREN + index) == child) {
+                return index;
+            }
         }
-        return index;
+        throw new IllegalStateException("node " + child + " is not a child of its parent, branch " + branch);
     }
 
     long separatorBefore(int branch, int index) {
-        return pool.get(branch, SEPARATORS + index - 1);
+        return getLong(pool.view(branch), index);
     }
 
     /** Adds a child anywhere but first. */
     void insert(int branch, int index, long separator, int child) {
+        long record = pool.edit(branch);
         int count = count(branch);
-        for (int at = count; at > index; at--) {
-            pool.setInt(branch, CHILDREN + at, child(branch, at - 1));
-            pool.set(branch, SEPARATORS + at - 1, separatorBefore(branch, at - 1));
+        for (long at = count; at > index; at--) {
+            copyChild(record, at - 1, at);
         }
-        pool.set(branch, SEPARATORS + index - 1, separator);
-        adopt(branch, index, child);
-        pool.setInt(branch, COUNT, count + 1);
+        putLong(record, index, separator);
+        putInt(record, CHILDREN + index, child);
+        putInt(record, COUNT, count + 1);
+        setParent(child, branch);
     }
 
     /** Removes one of several children. Its keys then lead to its left neighbour, if it has one. */
     void remove(int branch, int index) {
+        long record = pool.edit(branch);
         int count = count(branch) - 1;
-        for (int at = index; at < count; at++) {
-            pool.setInt(branch, CHILDREN + at, child(branch, at + 1));
-            if (at > 0) {
-                pool.set(branch, SEPARATORS + at - 1, separatorBefore(branch, at + 1));
-            }
+        if (index == 0) {
+            putInt(record, CHILDREN, getInt(record, CHILDREN + 1));
         }
-        pool.set(branch, SEPARATORS + count - 1, Books.NO_KEY);
-        pool.setInt(branch, COUNT, count);
+        for (long at = Math.max(index, 1); at < count; at++) {
+            copyChild(record, at + 1, at);
+        }
+        putLong(record, count, Books.NO_KEY);
+        putInt(record, COUNT, count);
+    }
+
+    private static void copyChild(long record, long from, long to) {
+        putInt(record, CHILDREN + to, getInt(record, CHILDREN + from));
+        putLong(record, to, getLong(record, from));
     }
 
     /** Moves the upper half of a full branch to a new one. */
@@ -105,32 +128,28 @@ final class Branches {
 
     /** Of a branch or of minus a leaf. */
     int parent(int node) {
-        return node < 0 ? leaves.parent(-node) : pool.getInt(node, PARENT);
+        return node < 0 ? leaves.parent(-node) : getInt(pool.view(node), PARENT);
     }
 
     void setParent(int node, int branch) {
         if (node < 0) {
             leaves.setParent(-node, branch);
         } else {
-            pool.setInt(node, PARENT, branch);
+            putInt(pool.edit(node), PARENT, branch);
         }
     }
 
     /** Whether {@link Depth} holds this branch's current total. */
     boolean isSummed(int branch) {
-        return (pool.getInt(branch, COUNT) & SUMMED) != 0;
+        return (getInt(pool.view(branch), COUNT) & SUMMED) != 0;
     }
 
     void setSummed(int branch, boolean summed) {
-        pool.setInt(branch, COUNT, count(branch) | (summed ? SUMMED : 0));
+        putInt(pool.edit(branch), COUNT, count(branch) | (summed ? SUMMED : 0));
     }
 
     long touch(int branch) {
-        return pool.get(branch, SEPARATORS) + pool.getInt(branch, COUNT) + child(branch, 0);
-    }
-
-    private void adopt(int branch, int index, int child) {
-        pool.setInt(branch, CHILDREN + index, child);
-        setParent(child, branch);
+        long record = pool.view(branch);
+        return getLong(record, 0) + getLong(record, 8) + getInt(record, CHILDREN);
     }
 }

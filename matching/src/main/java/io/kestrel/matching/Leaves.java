@@ -1,5 +1,10 @@
 package io.kestrel.matching;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putInt;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -28,6 +33,7 @@ final class Leaves {
     private static final long ALL_FREE = 0xCBA9876543210L;
     private static final long EACH_RANK = 0x1111111111111L;
     private static final long SUMMED = 1L << 56;
+    private static final long INT_SIGNS = 0x8000000080000000L;
 
     private final Pool pool;
     private final Orders orders;
@@ -48,8 +54,9 @@ final class Leaves {
 
     int create(int side) {
         int leaf = pool.allocate();
-        pool.set(leaf, RANKS_WORD, ALL_FREE);
-        pool.setInt(leaf, SIDE, side);
+        long record = pool.edit(leaf);
+        putLong(record, RANKS_WORD, ALL_FREE);
+        putInt(record, SIDE, side);
         return leaf;
     }
 
@@ -58,106 +65,147 @@ final class Leaves {
     }
 
     int count(int leaf) {
-        return countOf(pool.get(leaf, RANKS_WORD));
+        return countOf(getLong(pool.view(leaf), RANKS_WORD));
     }
 
     int order(int leaf, int rank) {
-        return pool.getInt(leaf, ORDERS + slot(leaf, rank));
+        long record = pool.view(leaf);
+        return getInt(record, ORDERS + slot(getLong(record, RANKS_WORD), rank));
     }
 
     long key(int leaf, int rank) {
-        return floorOf(leaf) | (pool.getInt(leaf, LOW_KEYS + slot(leaf, rank)) & Integer.MAX_VALUE);
+        long record = pool.view(leaf);
+        int low = getInt(record, LOW_KEYS + slot(getLong(record, RANKS_WORD), rank));
+        return floorAt(record) | (low & Integer.MAX_VALUE);
     }
 
     long floorOf(int leaf) {
-        return Long.MIN_VALUE | (long) pool.getInt(leaf, HIGH_KEY) << LOW_BITS;
+        return floorAt(pool.view(leaf));
     }
 
     /** Only for an empty leaf. */
     void setFloor(int leaf, long key) {
-        pool.setInt(leaf, HIGH_KEY, (int) (key >> LOW_BITS));
+        putInt(pool.edit(leaf), HIGH_KEY, (int) (key >> LOW_BITS));
     }
 
     /** How many of the leaf's orders come before a new one with this key. */
     int rankFor(int leaf, long key) {
-        if (floor(key) != floorOf(leaf)) {
-            return key < floorOf(leaf) ? 0 : count(leaf);
+        long record = pool.view(leaf);
+        if (floor(key) != floorAt(record)) {
+            return key < floorAt(record) ? 0 : count(leaf);
         }
-        return pool.countIntsAtMost(leaf, LOW_KEYS, SLOTS, low(key));
+        return countAtMost(record, low(key));
     }
 
     int rankAt(int place) {
-        return rankOf(pool.get(leafAt(place), RANKS_WORD), place & 15);
+        return rankOf(getLong(pool.view(leafAt(place)), RANKS_WORD), place & 15);
     }
 
-    void insert(int leaf, int rank, long key, int order) {
-        long ranks = pool.get(leaf, RANKS_WORD);
+    /** Returns false, changing nothing, if the leaf is full or holds keys with other high bits. */
+    boolean add(int leaf, long key, int order) {
+        long record = pool.edit(leaf);
+        long ranks = getLong(record, RANKS_WORD);
         int count = countOf(ranks);
-        long slot = ranks >>> (4 * count) & 15;
-        long before = (1L << (4 * rank)) - 1;
-        long moved = ((1L << (4 * count)) - 1) & ~before;
+        if (count == SLOTS || floorAt(record) != floor(key)) {
+            return false;
+        }
+        int rank = countAtMost(record, low(key));
+        long slot = slot(ranks, count);
+        long moved = ((1L << (4 * count)) - 1) & -(1L << (4 * rank));
         long kept = ranks & ~(moved | 15L << (4 * count));
-        pool.set(leaf, RANKS_WORD, (kept | (ranks & moved) << 4 | slot << (4 * rank)) + (1L << COUNT_SHIFT));
-        pool.setInt(leaf, LOW_KEYS + (int) slot, low(key));
-        pool.setInt(leaf, ORDERS + (int) slot, order);
-        orders.setPlace(order, leaf << 4 | (int) slot);
+        putLong(record, RANKS_WORD, (kept | (ranks & moved) << 4 | slot << (4 * rank)) + (1L << COUNT_SHIFT));
+        fill(leaf, record, slot, low(key), order);
+        pool.addToDigest(key);
+        return true;
     }
 
-    /** Returns how many orders are left. */
-    int remove(int leaf, int rank) {
-        long ranks = pool.get(leaf, RANKS_WORD);
-        long slot = ranks >>> (4 * rank) & 15;
-        long moved = SLOTS_MASK & -(1L << (4 * rank));
+    /** Returns how many orders are left in the leaf. */
+    int remove(int place) {
+        long record = pool.edit(leafAt(place));
+        long ranks = getLong(record, RANKS_WORD);
+        long slot = place & 15;
+        long moved = SLOTS_MASK & -(1L << (4 * rankOf(ranks, place & 15)));
         long closedUp = (ranks & ~moved) | ((ranks & SLOTS_MASK) >>> 4 & moved) | slot << (COUNT_SHIFT - 4);
-        pool.set(leaf, RANKS_WORD, closedUp - (1L << COUNT_SHIFT));
-        pool.setInt(leaf, LOW_KEYS + (int) slot, 0);
+        putLong(record, RANKS_WORD, closedUp - (1L << COUNT_SHIFT));
+        putInt(record, LOW_KEYS + slot, 0);
         return countOf(ranks) - 1;
     }
 
-    /** Moves the orders from {@code firstRank} on into another leaf, where they start at {@code toRank}. */
-    void move(int from, int firstRank, int to, int toRank) {
-        for (int rank = count(from) - 1; rank >= firstRank; rank--) {
-            insert(to, toRank, key(from, rank), order(from, rank));
-            remove(from, rank);
+    /** Moves the orders from {@code firstRank} on to the end of another leaf. */
+    void move(int from, int firstRank, int to) {
+        long source = pool.edit(from);
+        long target = pool.edit(to);
+        long sourceRanks = getLong(source, RANKS_WORD);
+        long targetRanks = getLong(target, RANKS_WORD);
+        int count = countOf(sourceRanks) - firstRank;
+        for (int moved = 0; moved < count; moved++) {
+            long slot = slot(sourceRanks, firstRank + moved);
+            long free = slot(targetRanks, countOf(targetRanks) + moved);
+            fill(to, target, free, getInt(source, LOW_KEYS + slot), getInt(source, ORDERS + slot));
+            putInt(source, LOW_KEYS + slot, 0);
         }
+        putLong(source, RANKS_WORD, sourceRanks - ((long) count << COUNT_SHIFT));
+        putLong(target, RANKS_WORD, targetRanks + ((long) count << COUNT_SHIFT));
     }
 
     int parent(int leaf) {
-        return pool.getInt(leaf, PARENT);
+        return getInt(pool.view(leaf), PARENT);
     }
 
     void setParent(int leaf, int branch) {
-        pool.setInt(leaf, PARENT, branch);
+        putInt(pool.edit(leaf), PARENT, branch);
     }
 
     int side(int leaf) {
-        return pool.getInt(leaf, SIDE);
+        return getInt(pool.view(leaf), SIDE);
     }
 
     /** The last batch in which some keys stopped leading to this leaf. It outlives {@link #free}. */
     int narrowedInBatch(int leaf) {
-        return pool.getInt(leaf, NARROWED_IN_BATCH);
+        return getInt(pool.view(leaf), NARROWED_IN_BATCH);
     }
 
     void setNarrowedInBatch(int leaf, int batch) {
-        pool.setInt(leaf, NARROWED_IN_BATCH, batch);
+        putInt(pool.edit(leaf), NARROWED_IN_BATCH, batch);
     }
 
     /** Whether {@link Depth} holds this leaf's current total. */
     boolean isSummed(int leaf) {
-        return (pool.get(leaf, RANKS_WORD) & SUMMED) != 0;
+        return (getLong(pool.view(leaf), RANKS_WORD) & SUMMED) != 0;
     }
 
     void setSummed(int leaf, boolean summed) {
-        pool.set(leaf, RANKS_WORD, (pool.get(leaf, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
+        long record = pool.edit(leaf);
+        putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
     }
 
     int touch(int leaf) {
-        return pool.getInt(leaf, HIGH_KEY) + side(leaf);
+        long record = pool.view(leaf);
+        return getInt(record, HIGH_KEY) + getInt(record, SIDE);
     }
 
-    private int slot(int leaf, int rank) {
-        return (int) (pool.get(leaf, RANKS_WORD) >>> (4 * rank)) & 15;
+    private void fill(int leaf, long record, long slot, int lowKey, int order) {
+        putInt(record, LOW_KEYS + slot, lowKey);
+        putInt(record, ORDERS + slot, order);
+        orders.setPlace(order, leaf << 4 | (int) slot);
+    }
+
+    /** Two keys to a word. With their signs flipped, subtracting one leaves the sign set unless it is larger. */
+    private static int countAtMost(long record, int lowKey) {
+        long both = Integer.toUnsignedLong(lowKey) * 0x100000001L;
+        int count = (lowKey - (getInt(record, LOW_KEYS + SLOTS - 1) ^ Integer.MIN_VALUE)) >>> 31;
+        for (int word = 0; word < SLOTS / 2; word++) {
+            count += Long.bitCount((both - (getLong(record, word) ^ INT_SIGNS)) & INT_SIGNS);
+        }
+        return count;
+    }
+
+    private static long floorAt(long record) {
+        return Long.MIN_VALUE | (long) getInt(record, HIGH_KEY) << LOW_BITS;
+    }
+
+    private static long slot(long ranks, int rank) {
+        return ranks >>> (4 * rank) & 15;
     }
 
     private static int countOf(long ranks) {

@@ -62,7 +62,7 @@ final class Matcher {
     private boolean amendTarget(Batch.Item item) {
         Request request = item.request;
         int order = item.order;
-        if (!index.isOpenAs(order, request.account, request.target)) {
+        if (!orders.isOpenAs(order, request.account, request.target)) {
             order = index.find(item.ownerHash, request.account, request.target);
         }
         if (order == Orders.NONE || Books.bookOf(queues.sideOf(order)) != item.book) {
@@ -123,8 +123,11 @@ final class Matcher {
         }
         if (open > 0 && rests) {
             int order = orders.create(request.account, request.number, open);
-            queues.add(side, Books.key(side, request.price), order, item.leaf);
-            index.add(order, item.ownerHash, OrderIndex.requestHash(request.account, request.number));
+            queues.add(side, Books.key(side, request.price), order, item.leaf());
+            index.add(
+                    order,
+                    item.ownerHash,
+                    request.hasTarget() ? OrderIndex.requestHash(request.account, request.number) : item.requestHash);
         } else if (open > 0) {
             emit(Result.Kind.CANCELLED, request.number, open);
         }

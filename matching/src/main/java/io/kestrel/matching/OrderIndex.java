@@ -48,23 +48,19 @@ final class OrderIndex {
     /** Nearly always what {@link #find} would return for an open order, without reading any order. */
     int guess(int ownerHash, int requestHash) {
         int order = byRequest.firstRecord(requestHash);
-        return order == Orders.NONE ? oldest(ownerHash) : order;
+        return order | (oldest(ownerHash) & (order - 1) >> 31);
     }
 
     /** The open order with this number, or none. It may be on another instrument. */
     int find(int ownerHash, int account, long request) {
         int hash = requestHash(account, request);
         for (int slot = byRequest.first(hash); slot != HashIndex.END; slot = byRequest.next(slot, hash)) {
-            if (isOpenAs(byRequest.record(slot), account, request)) {
+            if (orders.isOpenAs(byRequest.record(slot), account, request)) {
                 return byRequest.record(slot);
             }
         }
         int oldest = oldest(ownerHash);
-        return isOpenAs(oldest, account, request) ? oldest : Orders.NONE;
-    }
-
-    boolean isOpenAs(int order, int account, long request) {
-        return orders.isOpen(order) && orders.account(order) == account && orders.request(order) == request;
+        return orders.isOpenAs(oldest, account, request) ? oldest : Orders.NONE;
     }
 
     long touch(int ownerHash, int requestHash) {
@@ -72,8 +68,9 @@ final class OrderIndex {
     }
 
     void add(int order, int ownerHash, int requestHash) {
-        int oldest = byOwner.addIfAbsent(ownerHash, order);
+        int oldest = oldest(ownerHash);
         if (oldest == Orders.NONE) {
+            byOwner.add(ownerHash, order);
             orders.link(order, order);
         } else {
             orders.link(orders.older(oldest), order);
@@ -113,9 +110,7 @@ final class OrderIndex {
             byOwner.remove(ownerHash, order);
         } else {
             orders.link(orders.older(order), newer);
-            int slot = byOwner.first(ownerHash);
-            if (byOwner.record(slot) == order) {
-                byOwner.replace(slot, newer);
+            if (byOwner.replace(ownerHash, order, newer)) {
                 byRequest.remove(requestHash(orders.account(newer), orders.request(newer)), newer);
             } else {
                 byRequest.remove(requestHash, order);

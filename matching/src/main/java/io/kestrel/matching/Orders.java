@@ -1,5 +1,8 @@
 package io.kestrel.matching;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.putInt;
+
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -27,23 +30,23 @@ final class Orders {
         wide = new Pool(memory, 2);
     }
 
+    /** The caller then places and links it. */
     int create(int account, long request, long quantity) {
-        int order = records.allocate();
-        records.setInt(order, ACCOUNT, account);
-        if ((request | quantity) >>> 31 == 0) {
-            records.setInt(order, REQUEST, (int) request);
-            records.setInt(order, QUANTITY, (int) quantity);
-        } else {
-            int extra = wide.allocate();
-            wide.set(extra, WIDE_REQUEST, request);
-            wide.set(extra, WIDE_QUANTITY, quantity);
-            records.setInt(order, QUANTITY, -extra);
-        }
+        int order = records.allocateUncleared();
+        records.set(order, ACCOUNT / 2, request << Integer.SIZE | account);
+        records.set(order, QUANTITY / 2, (request | quantity) >>> 31 == 0 ? quantity : widen(request, quantity));
         return order;
     }
 
+    private long widen(long request, long quantity) {
+        int extra = wide.allocate();
+        wide.set(extra, WIDE_REQUEST, request);
+        wide.set(extra, WIDE_QUANTITY, quantity);
+        return Integer.toUnsignedLong(-extra);
+    }
+
     void free(int order) {
-        int quantity = records.getInt(order, QUANTITY);
+        int quantity = getInt(records.view(order), QUANTITY);
         if (quantity < 0) {
             wide.free(-quantity);
         }
@@ -55,57 +58,67 @@ final class Orders {
     }
 
     int account(int order) {
-        return records.getInt(order, ACCOUNT);
+        return getInt(records.view(order), ACCOUNT);
     }
 
     long request(int order) {
-        int quantity = records.getInt(order, QUANTITY);
-        return quantity < 0 ? wide.get(-quantity, WIDE_REQUEST) : records.getInt(order, REQUEST);
+        return requestAt(records.view(order));
+    }
+
+    private long requestAt(long record) {
+        int quantity = getInt(record, QUANTITY);
+        return quantity < 0 ? wide.get(-quantity, WIDE_REQUEST) : getInt(record, REQUEST);
     }
 
     long quantity(int order) {
-        int quantity = records.getInt(order, QUANTITY);
+        int quantity = getInt(records.view(order), QUANTITY);
         return quantity < 0 ? wide.get(-quantity, WIDE_QUANTITY) : quantity;
     }
 
     void reduce(int order, long lots) {
-        int quantity = records.getInt(order, QUANTITY);
+        int quantity = getInt(records.view(order), QUANTITY);
         if (quantity < 0) {
             wide.add(-quantity, WIDE_QUANTITY, -lots);
         } else {
-            records.setInt(order, QUANTITY, quantity - (int) lots);
+            records.add(order, QUANTITY / 2, -lots);
         }
     }
 
     /** Where the order stands in {@link Leaves}. Zero once it is closed, and still zero while its record is free. */
     int place(int order) {
-        return records.getInt(order, PLACE);
+        return getInt(records.view(order), PLACE);
     }
 
     void setPlace(int order, int place) {
-        records.setInt(order, PLACE, place);
+        putInt(records.edit(order), PLACE, place);
     }
 
     boolean isOpen(int order) {
         return place(order) != 0;
     }
 
+    boolean isOpenAs(int order, int account, long request) {
+        long record = records.view(order);
+        return getInt(record, PLACE) != 0 && getInt(record, ACCOUNT) == account && requestAt(record) == request;
+    }
+
     /** The neighbour in the owner's ring: see {@link OrderIndex}. */
     int older(int order) {
-        return records.getInt(order, OLDER);
+        return getInt(records.view(order), OLDER);
     }
 
     int newer(int order) {
-        return records.getInt(order, NEWER);
+        return getInt(records.view(order), NEWER);
     }
 
     void link(int older, int newer) {
-        records.setInt(older, NEWER, newer);
-        records.setInt(newer, OLDER, older);
+        putInt(records.edit(older), NEWER, newer);
+        putInt(records.edit(newer), OLDER, older);
     }
 
     /** Reads both ends of a record, which may lie in two cache lines. */
     int touch(int order) {
-        return account(order) + newer(order);
+        long record = records.view(order);
+        return getInt(record, ACCOUNT) + getInt(record, NEWER);
     }
 }

@@ -78,10 +78,9 @@ final class Queues {
             books.setRoot(side, -leaf);
         }
         depth.forget(leaf);
-        if (leaves.count(leaf) == Leaves.SLOTS || leaves.floorOf(leaf) != Leaves.floor(key)) {
+        while (!leaves.add(leaf, key, order)) {
             leaf = split(side, leaf, key);
         }
-        leaves.insert(leaf, leaves.rankFor(leaf, key), key, order);
         if (key < books.bestBound(side)) {
             books.setBestBound(side, key);
         }
@@ -97,7 +96,7 @@ final class Queues {
         int leaf = Leaves.leafAt(place);
         orders.setPlace(order, 0);
         depth.forget(leaf);
-        int left = leaves.remove(leaf, leaves.rankAt(place));
+        int left = leaves.remove(place);
         if (left == 0) {
             dropLeaf(leaf);
         } else if (left <= THIN_LEAF) {
@@ -134,7 +133,7 @@ final class Queues {
             separator = cut == Leaves.SLOTS ? key : leaves.key(leaf, cut);
         }
         int right = newLeaf(side, separator);
-        leaves.move(leaf, cut, right, 0);
+        leaves.move(leaf, cut, right);
         leaves.setNarrowedInBatch(leaf, batch);
         if (cut == 0) {
             leaves.setFloor(leaf, key);
@@ -172,7 +171,7 @@ final class Queues {
             return false;
         }
         depth.forget(left);
-        leaves.move(right, 0, left, leaves.count(left));
+        leaves.move(right, 0, left);
         dropLeaf(right);
         return true;
     }

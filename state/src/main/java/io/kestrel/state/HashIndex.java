@@ -1,9 +1,16 @@
 package io.kestrel.state;
 
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
 /**
  * Finds records by the hash of their key; the caller keeps and compares the keys. It is extendible hashing: a directory
- * leads to small open-addressed segments, and a full segment splits alone, so growth never rehashes the whole index.
- * The hash is public and fixed, so keys must not be ones that a trader can pick freely, such as prices.
+ * leads to small segments, and a full segment splits alone, so growth never rehashes the whole index. The hash is public
+ * and fixed, so keys must not be ones that a trader can pick freely, such as prices.
+ *
+ * <p>A segment is 64 buckets of one cache line each. A bucket is a control word and seven entries, each a hash and a
+ * record. The control word's lowest byte counts the entries that found the bucket full and went on to the next; its
+ * other bytes are seven bits of each entry's hash with the top bit set, or zero, so one subtraction compares them all.
  *
  * <pre>{@code
  * for (int slot = index.first(hash); slot != HashIndex.END; slot = index.next(slot, hash)) {
@@ -14,11 +21,16 @@ package io.kestrel.state;
 public final class HashIndex {
     public static final int END = -1;
 
-    private static final int SLOT_BITS = 9;
-    private static final int SEGMENT_SLOTS = 1 << SLOT_BITS;
-    private static final int SLOT_MASK = SEGMENT_SLOTS - 1;
-    private static final int FULL_SEGMENT = SEGMENT_SLOTS * 3 / 4;
+    private static final int BUCKET_WORDS = 8;
+    private static final int SEGMENT_BITS = 9;
+    private static final int SEGMENT_WORDS = 1 << SEGMENT_BITS;
+    private static final int FULL_SEGMENT = 360;
     private static final long ONE_MORE_BIT = 1L << Integer.SIZE;
+    private static final long EACH_TAG = 0x0101010101010100L;
+    private static final long TAG_TOPS = EACH_TAG << 7;
+
+    /** A count that reaches this stays there until its segment splits. */
+    private static final long PASSED_MASK = 0xFF;
 
     /** The low bits of a hash to its segment. */
     private final LongArray directory;
@@ -26,15 +38,13 @@ public final class HashIndex {
     /** For each segment, how many low bits its hashes share (high half) and how many it holds (low half). */
     private final LongArray segments;
 
-    /** A hash (high half) and a record (low half), or zero. */
-    private final LongArray slots;
-
-    private final long[] moving = new long[SEGMENT_SLOTS];
+    private final LongArray buckets;
+    private final long[] moving = new long[SEGMENT_WORDS];
 
     public HashIndex(Memory memory) {
         directory = memory.array(1);
         segments = memory.array(1);
-        slots = memory.array(SEGMENT_SLOTS);
+        buckets = memory.array(SEGMENT_WORDS);
     }
 
     public static int hash(long key1, long key2) {
@@ -52,34 +62,31 @@ public final class HashIndex {
 
     /** The first slot with this hash, or {@link #END}. A slot is valid until the index changes. */
     public int first(int hash) {
-        return scan(home(hash), hash);
+        return scan(home(hash), TAG_TOPS, hash);
     }
 
     public int next(int slot, int hash) {
-        return scan(following(slot), hash);
+        return scan(slot & -BUCKET_WORDS, TAG_TOPS & (-256L << (8 * slot)), hash);
     }
 
     public int record(int slot) {
-        return (int) slots.get(slot);
+        return (int) buckets.get(slot);
     }
 
-    /** The record in the first slot with this hash, or {@link Pool#NONE}. */
+    /** The record in the first slot with this hash, or {@link Pool#NONE}. Either answer usually takes the same path. */
     public int firstRecord(int hash) {
-        int slot = first(hash);
-        return slot == END ? Pool.NONE : record(slot);
-    }
-
-    public void replace(int slot, int record) {
-        slots.set(slot, entry(hashOf(slots.get(slot)), record));
-    }
-
-    /** Adds the record unless its hash is present. Returns the record that was there, or {@link Pool#NONE}. */
-    public int addIfAbsent(int hash, int record) {
-        int present = firstRecord(hash);
-        if (present == Pool.NONE) {
-            add(hash, record);
+        int home = home(hash);
+        long bucket = buckets.addressOf(home);
+        long control = getLong(bucket, 0);
+        long matches = matches(control, hash);
+        // With no match this is the control word, which the mask then discards.
+        long entry = getLong(bucket, lowest(matches) & 7);
+        long found = (Integer.toUnsignedLong(hashOf(entry) ^ hash) - 1 & -(matches >>> 1)) >> 63;
+        if (((matches | (control & PASSED_MASK)) & ~found) == 0) {
+            return (int) (entry & found);
         }
-        return present;
+        int slot = scan(home, TAG_TOPS, hash);
+        return slot == END ? Pool.NONE : record(slot);
     }
 
     /**
@@ -87,57 +94,96 @@ public final class HashIndex {
      * results into a field, or the compiler drops the read.
      */
     public long touch(int hash) {
-        return slots.get(home(hash));
+        return buckets.get(home(hash));
     }
 
     public void add(int hash, int record) {
-        while ((int) segments.get(segment(hash)) == FULL_SEGMENT) {
+        int home = home(hash);
+        while ((int) segments.get(home >>> SEGMENT_BITS) == FULL_SEGMENT) {
             split(hash);
+            home = home(hash);
         }
-        place(entry(hash, record));
+        place(home, entry(hash, record));
+    }
+
+    /** Gives a record's entry to another with the same hash. Returns false if the first has none. */
+    public boolean replace(int hash, int record, int replacement) {
+        int slot = slotOf(home(hash), hash, record);
+        if (slot != END) {
+            buckets.set(slot, entry(hash, replacement));
+        }
+        return slot != END;
     }
 
     public void remove(int hash, int record) {
-        int hole = first(hash);
-        while (hole != END && record(hole) != record) {
-            hole = next(hole, hash);
-        }
-        if (hole == END) {
+        int home = home(hash);
+        int slot = slotOf(home, hash, record);
+        if (slot == END) {
             throw new IllegalStateException("record " + record + " is not indexed under hash " + hash);
         }
-        segments.add(hole >>> SLOT_BITS, -1);
-        // Pull back each later entry that the hole would cut off from its home.
-        long entry;
-        for (int slot = following(hole); (entry = slots.get(slot)) != 0; slot = following(slot)) {
-            if (((slot - offset(hashOf(entry))) & SLOT_MASK) >= ((slot - hole) & SLOT_MASK)) {
-                slots.set(hole, entry);
-                hole = slot;
-            }
+        for (int bucket = home; bucket != (slot & -BUCKET_WORDS); bucket = following(bucket)) {
+            countPassed(bucket, -1);
         }
-        slots.set(hole, 0);
+        long bucket = buckets.editAt(slot & -BUCKET_WORDS, 1);
+        putLong(bucket, 0, getLong(bucket, 0) & ~(0xFFL << (8 * slot)));
+        count(home, -1);
     }
 
-    private int scan(int from, int hash) {
-        long entry;
-        for (int slot = from; (entry = slots.get(slot)) != 0; slot = following(slot)) {
-            if (hashOf(entry) == hash) {
-                return slot;
-            }
+    private int slotOf(int home, int hash, int record) {
+        int slot = scan(home, TAG_TOPS, hash);
+        while (slot != END && record(slot) != record) {
+            slot = next(slot, hash);
         }
+        return slot;
+    }
+
+    private int scan(int from, long firstCandidates, int hash) {
+        long candidates = firstCandidates;
+        int bucket = from;
+        do {
+            long address = buckets.addressOf(bucket);
+            long control = getLong(address, 0);
+            for (long matches = matches(control, hash) & candidates; matches != 0; matches &= matches - 1) {
+                if (hashOf(getLong(address, lowest(matches))) == hash) {
+                    return bucket + lowest(matches);
+                }
+            }
+            if ((control & PASSED_MASK) == 0) {
+                break;
+            }
+            candidates = TAG_TOPS;
+            bucket = following(bucket);
+        } while (bucket % SEGMENT_WORDS != offset(hash));
         return END;
     }
 
-    private void place(long entry) {
-        int slot = home(hashOf(entry));
-        while (slots.get(slot) != 0) {
-            slot = following(slot);
+    private void place(int home, long entry) {
+        int bucket = home;
+        while ((~buckets.get(bucket) & TAG_TOPS) == 0) {
+            countPassed(bucket, 1);
+            bucket = following(bucket);
         }
-        slots.set(slot, entry);
-        segments.add(slot >>> SLOT_BITS, 1);
+        long control = buckets.get(bucket);
+        int free = lowest(~control & TAG_TOPS);
+        long address = buckets.editAt(bucket, 1);
+        putLong(address, 0, control | tag(hashOf(entry)) << (8 * free));
+        putLong(address, free, entry);
+        count(home, 1);
+    }
+
+    private void count(int home, int change) {
+        long address = segments.editAt(home >>> SEGMENT_BITS, 1);
+        putLong(address, 0, getLong(address, 0) + change);
+    }
+
+    private void countPassed(int bucket, int change) {
+        if ((buckets.get(bucket) & PASSED_MASK) != PASSED_MASK) {
+            buckets.add(bucket, change);
+        }
     }
 
     private void split(int hash) {
-        int segment = segment(hash);
+        int segment = home(hash) >>> SEGMENT_BITS;
         long depth = segments.get(segment) & -ONE_MORE_BIT;
         int bit = 1 << (int) (depth >>> Integer.SIZE);
         if (bit == directory.length()) {
@@ -148,37 +194,56 @@ public final class HashIndex {
         }
         int sibling = segments.length();
         segments.grow(sibling + 1);
-        slots.grow(Math.multiplyExact(sibling + 1, SEGMENT_SLOTS));
+        buckets.grow((sibling + 1) * SEGMENT_WORDS);
         segments.set(segment, depth + ONE_MORE_BIT);
         segments.set(sibling, depth + ONE_MORE_BIT);
         for (int at = (hash & (bit - 1)) | bit; at < directory.length(); at += 2 * bit) {
             directory.set(at, sibling);
         }
-        for (int at = 0; at < SEGMENT_SLOTS; at++) {
-            moving[at] = slots.get(segment * SEGMENT_SLOTS + at);
-            slots.set(segment * SEGMENT_SLOTS + at, 0);
-        }
-        for (long entry : moving) {
-            if (entry != 0) {
-                place(entry);
-            }
+        int count = takeEntries(segment);
+        for (int at = 0; at < count; at++) {
+            place(home(hashOf(moving[at])), moving[at]);
         }
     }
 
-    private int segment(int hash) {
-        return (int) directory.get(hash & (directory.length() - 1));
+    private int takeEntries(int segment) {
+        long start = buckets.editAt(segment * SEGMENT_WORDS, SEGMENT_WORDS);
+        int count = 0;
+        for (int bucket = 0; bucket < SEGMENT_WORDS; bucket += BUCKET_WORDS) {
+            long control = getLong(start, bucket);
+            for (int slot = 1; slot < BUCKET_WORDS; slot++) {
+                moving[count] = getLong(start, bucket + slot);
+                count += (int) (control >>> (8 * slot + 7)) & 1;
+            }
+            putLong(start, bucket, 0);
+        }
+        return count;
     }
 
     private int home(int hash) {
-        return segment(hash) << SLOT_BITS | offset(hash);
+        return (int) directory.get(hash & (directory.length() - 1)) << SEGMENT_BITS | offset(hash);
     }
 
     private static int offset(int hash) {
-        return hash >>> (Integer.SIZE - SLOT_BITS);
+        return (hash >>> 26) * BUCKET_WORDS;
     }
 
-    private static int following(int slot) {
-        return (slot & ~SLOT_MASK) | ((slot + 1) & SLOT_MASK);
+    private static long tag(int hash) {
+        return (hash >>> 19 & 0x7FL) | 0x80;
+    }
+
+    /** The top bit of each tag that is equal, and now and then of one in use that is not. */
+    private static long matches(long control, int hash) {
+        long differences = control ^ tag(hash) * EACH_TAG;
+        return (differences - EACH_TAG) & ~differences & TAG_TOPS;
+    }
+
+    private static int lowest(long tagTops) {
+        return Long.numberOfTrailingZeros(tagTops) >>> 3;
+    }
+
+    private static int following(int bucket) {
+        return (bucket & -SEGMENT_WORDS) | ((bucket + BUCKET_WORDS) & (SEGMENT_WORDS - 1));
     }
 
     private static long entry(int hash, int record) {

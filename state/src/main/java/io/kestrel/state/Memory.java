@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class Memory {
     private final int layoutVersion;
-    private final List<LongArray> arrays = new ArrayList<>();
+    private final List<Region> arrays = new ArrayList<>();
 
     /** An image is restored only by a machine with the same {@code layoutVersion}. */
     public Memory(int layoutVersion) {
@@ -22,23 +22,27 @@ public final class Memory {
     /** A new array of zeros. */
     public LongArray array(int length) {
         LongArray array = new LongArray();
-        array.grow(length);
-        arrays.add(array);
+        add(array, length);
         return array;
     }
 
-    /** A checksum of every write so far, in order. It survives a restore. */
+    void add(Region array, int words) {
+        array.growTo(words);
+        arrays.add(array);
+    }
+
+    /** A checksum of every value that has been set so far, in order. It survives a restore. */
     public long digest() {
         long digest = 0;
-        for (LongArray array : arrays) {
-            digest = HashIndex.mix(digest + array.digest);
+        for (Region array : arrays) {
+            digest = HashIndex.mix(digest + array.digest + array.header);
         }
         return digest;
     }
 
     /** The bytes that the arrays occupy. */
     public long bytes() {
-        return arrays.stream().mapToLong(LongArray::touchedBytes).sum();
+        return arrays.stream().mapToLong(Region::touchedBytes).sum();
     }
 
     /** The state as it is now, however it changes while the image is read. One image at a time. */

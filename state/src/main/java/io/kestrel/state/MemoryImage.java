@@ -16,12 +16,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * reached saves that line, and the sweep then steps over it. So every word is in the image once, with the value that it
  * had at the start, and what waits to be read can never exceed the state itself.
  *
- * <p>The bytes are little-endian: the format, the machine's layout and the number of arrays; each array's length and
- * digest; then runs (array, first index, count, words) in any order until every word has come.
+ * <p>The bytes are little-endian: the format, the machine's layout and the number of arrays; each array's length,
+ * digest and header; then runs (array, first index, count, words) in any order until every word has come.
  */
 final class MemoryImage implements Image {
     private static final int FORMAT_VERSION = 1;
     private static final int LINE_WORDS = 8;
+    private static final int ARRAY_HEAD_BYTES = Integer.BYTES + 2 * Long.BYTES;
     private static final int RUN_HEAD_BYTES = 2 * Short.BYTES + Integer.BYTES;
     private static final int LINE_RUN_BYTES = RUN_HEAD_BYTES + LINE_WORDS * Long.BYTES;
     private static final int MAX_RUN_WORDS = 8192;
@@ -33,14 +34,14 @@ final class MemoryImage implements Image {
     private final ArrayDeque<Part> unswept = new ArrayDeque<>();
     private final UnsafeBuffer view = new UnsafeBuffer();
 
-    MemoryImage(int layoutVersion, List<LongArray> arrays) {
-        ByteBuffer head =
-                room(PIECE_BYTES).putInt(FORMAT_VERSION).putInt(layoutVersion).putInt(arrays.size());
-        for (LongArray array : arrays) {
+    MemoryImage(int layoutVersion, List<Region> arrays) {
+
+        room(PIECE_BYTES).putInt(FORMAT_VERSION).putInt(layoutVersion).putInt(arrays.size());
+        for (Region array : arrays) {
             if (array.uncopiedWords != 0) {
                 throw new IllegalStateException("the previous image has not been read to its end");
             }
-            head.putInt(array.length()).putLong(array.digest);
+            room(ARRAY_HEAD_BYTES).putInt(array.words()).putLong(array.digest).putLong(array.header);
             unswept.add(new Part(unswept.size(), array));
         }
     }
@@ -70,19 +71,25 @@ final class MemoryImage implements Image {
     /** One array's share of the image. */
     final class Part {
         private final int number;
-        private final LongArray array;
+        private final Region array;
         private final BitSet savedLines;
 
-        private Part(int number, LongArray array) {
+        private Part(int number, Region array) {
             this.number = number;
             this.array = array;
-            savedLines = new BitSet(array.length() / LINE_WORDS + 1);
-            array.uncopiedWords = array.length();
+            savedLines = new BitSet(array.words() / LINE_WORDS + 1);
+            array.uncopiedWords = array.words();
             array.imagePart = this;
         }
 
-        void beforeWrite(int index) {
-            int line = index / LINE_WORDS;
+        void beforeWrite(int index, int count) {
+            int end = Math.min(index + count, array.uncopiedWords);
+            for (int line = index / LINE_WORDS; line * LINE_WORDS < end; line++) {
+                save(line);
+            }
+        }
+
+        private void save(int line) {
             if (!savedLines.get(line)) {
                 savedLines.set(line);
                 int first = line * LINE_WORDS;
@@ -117,7 +124,7 @@ final class MemoryImage implements Image {
         }
     }
 
-    static void restore(InputStream image, int layoutVersion, List<LongArray> arrays) throws IOException {
+    static void restore(InputStream image, int layoutVersion, List<Region> arrays) throws IOException {
         DataInputStream in = new DataInputStream(image);
         ByteBuffer buffer = ByteBuffer.allocate(MAX_RUN_WORDS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         read(in, buffer, 3 * Integer.BYTES);
@@ -126,12 +133,13 @@ final class MemoryImage implements Image {
         expect("array count", buffer.getInt(), arrays.size());
         UnsafeBuffer words = new UnsafeBuffer(buffer);
         long missingWords = 0;
-        for (LongArray array : arrays) {
-            read(in, buffer, Integer.BYTES + Long.BYTES);
+        for (Region array : arrays) {
+            read(in, buffer, ARRAY_HEAD_BYTES);
             int length = buffer.getInt();
             array.growUnzeroed(length);
-            expect("array length", length, array.length());
+            expect("array length", length, array.words());
             array.digest = buffer.getLong();
+            array.header = buffer.getLong();
             missingWords += length;
         }
         while (missingWords > 0) {
@@ -142,7 +150,7 @@ final class MemoryImage implements Image {
             if (number >= arrays.size()
                     || first < 0
                     || first % MAX_RUN_WORDS + count > MAX_RUN_WORDS
-                    || first > arrays.get(number).length() - count) {
+                    || first > arrays.get(number).words() - count) {
                 throw new IOException("the image has " + count + " words at " + first + " of array " + number
                         + ", which is outside the state");
             }

@@ -1,85 +1,82 @@
 package io.kestrel.state;
 
 /** Records of a fixed number of longs, known by references from 1. A freed record is the next to be used. */
-public final class Pool {
+public final class Pool extends Region {
     /** No record. Its fields read as zero. */
     public static final int NONE = 0;
 
-    private static final int FREE_HEAD = 0;
-    private static final int SIZE = 1;
+    /** The header counts the records in use in its high half. Its low half is the first free record. */
+    private static final long ONE_RECORD = 1L << Integer.SIZE;
 
     private final int recordWords;
-    private final LongArray head;
-    private final LongArray words;
 
     public Pool(Memory memory, int recordWords) {
         this.recordWords = recordWords;
-        head = memory.array(2);
-        words = memory.array(recordWords);
+        memory.add(this, recordWords);
     }
 
     /** A record whose fields are all zero. */
     public int allocate() {
-        head.add(SIZE, 1);
-        int record = (int) head.get(FREE_HEAD);
+        int record = allocateUncleared();
+        long address = edit(record);
+        for (int field = 0; field < recordWords; field++) {
+            Fields.putLong(address, field, 0);
+        }
+        return record;
+    }
+
+    /** For a caller that writes every field. */
+    public int allocateUncleared() {
+        int record = (int) header;
+        header = (header & -ONE_RECORD) + ONE_RECORD + get(record, 0);
         if (record == NONE) {
             record = limit();
-            words.grow(Math.addExact(words.length(), recordWords));
-            return record;
-        }
-        head.set(FREE_HEAD, get(record, 0));
-        for (int field = 0; field < recordWords; field++) {
-            set(record, field, 0);
+            growTo(words() + recordWords);
         }
         return record;
     }
 
     /** Overwrites field 0 and leaves the others until the record is used again. */
     public void free(int record) {
-        set(record, 0, head.get(FREE_HEAD));
-        head.set(FREE_HEAD, record);
-        head.add(SIZE, -1);
+        set(record, 0, header & (ONE_RECORD - 1));
+        header = (header & -ONE_RECORD) - ONE_RECORD + record;
     }
 
     public long get(int record, int field) {
-        return words.get(record * recordWords + field);
+        return read(record * recordWords + field);
     }
 
     public void set(int record, int field, long value) {
-        words.set(record * recordWords + field, value);
+        write(record * recordWords + field, value);
     }
 
     /** Returns the new value. */
     public long add(int record, int field, long amount) {
-        return words.add(record * recordWords + field, amount);
+        long value = get(record, field) + amount;
+        set(record, field, value);
+        return value;
     }
 
-    /** A record can also be read as twice as many ints. Ints 0 and 1 are field 0. */
-    public int getInt(int record, int intField) {
-        return words.getInt(2 * record * recordWords + intField);
+    /** A record's address for reading with {@link Fields}, valid until this pool next allocates. */
+    public long view(int record) {
+        return addressOf(record * recordWords);
     }
 
-    public void setInt(int record, int intField, int value) {
-        words.setInt(2 * record * recordWords + intField, value);
-    }
-
-    /** How many of {@code count} fields are at most {@code key}. The key must be negative, and no field positive. */
-    public int countAtMost(int record, int firstField, int count, long key) {
-        return words.countAtMost(record * recordWords + firstField, count, key);
-    }
-
-    /** The same for ints. */
-    public int countIntsAtMost(int record, int firstIntField, int count, int key) {
-        return words.countIntsAtMost(2 * record * recordWords + firstIntField, count, key);
+    /**
+     * The same for writing too, and not beyond the current entry of the log. The digest does not see such writes, so use
+     * them for links and indexes, and {@link #set} for what those lead to.
+     */
+    public long edit(int record) {
+        return editAt(record * recordWords, recordWords);
     }
 
     /** The records in use. */
     public int size() {
-        return (int) head.get(SIZE);
+        return (int) (header >>> Integer.SIZE);
     }
 
     /** One more than the highest reference ever given out. */
     public int limit() {
-        return words.length() / recordWords;
+        return words() / recordWords;
     }
 }

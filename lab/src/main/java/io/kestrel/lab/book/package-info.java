@@ -1,0 +1,5 @@
+/** The order books timed alone, without a cluster. */
+@NullMarked
+package io.kestrel.lab.book;
+
+import org.jspecify.annotations.NullMarked;

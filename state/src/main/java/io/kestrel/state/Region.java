@@ -1,0 +1,145 @@
+package io.kestrel.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.ref.Cleaner;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Growable words outside the heap, where the collector never copies them, starting on a cache line. They are one block
+ * from the C allocator, which grows a large block by remapping its pages and backs only those that have been touched.
+ */
+abstract class Region {
+    private static final int MAX_WORDS = 1 << 30;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Room for the allocator's own header and for alignment, so that a mapping is a whole number of huge pages. */
+    private static final int OVERHEAD_BYTES = 2 * CACHE_LINE_BYTES;
+
+    // Between these sizes glibc would grow a block by copying it, and would not ask for huge pages.
+    private static final long MAX_SMALL_BYTES = 256 << 10;
+    private static final long MIN_LARGE_BYTES = 64 << 20;
+
+    private static final int ZEROING_STEP_WORDS = 512;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final Allocation allocation = new Allocation();
+    private long address;
+    private int words;
+    private int zeroedWords;
+    private int capacity;
+
+    long digest;
+
+    /** One word of state that changes too often to be kept among the others. An image takes it at its start. */
+    long header;
+
+    /** While an image is being read, it still needs the words below this index. */
+    int uncopiedWords;
+
+    MemoryImage.@Nullable Part imagePart;
+
+    Region() {
+        CLEANER.register(this, allocation);
+    }
+
+    final int words() {
+        return words;
+    }
+
+    final long addressOf(int index) {
+        return address + bytes(Objects.checkIndex(index, words));
+    }
+
+    /** The address of words that are about to change. */
+    final long editAt(int index, int count) {
+        long at = addressOf(index);
+        if (index < uncopiedWords) {
+            requireNonNull(imagePart).beforeWrite(index, count);
+        }
+        return at;
+    }
+
+    final long read(int index) {
+        return UnsafeApi.getLong(addressOf(index));
+    }
+
+    final void write(int index, long value) {
+        addToDigest(value + index);
+        UnsafeApi.putLong(editAt(index, 1), value);
+    }
+
+    /** For a value that matters and is stored through an address. */
+    public final void addToDigest(long value) {
+        digest = Long.rotateLeft(digest, 7) + value * 0x9E3779B97F4A7C15L;
+    }
+
+    final void growTo(int minWords) {
+        if (minWords > zeroedWords) {
+            reserve(minWords);
+            int end = Math.min(capacity, minWords + ZEROING_STEP_WORDS);
+            UnsafeApi.setMemory(address + bytes(zeroedWords), bytes(end - zeroedWords), (byte) 0);
+            zeroedWords = end;
+        }
+        words = Math.max(words, minWords);
+    }
+
+    /** For a caller that then writes every word. */
+    final void growUnzeroed(int minWords) {
+        reserve(minWords);
+        zeroedWords = Math.max(zeroedWords, minWords);
+        words = Math.max(words, minWords);
+    }
+
+    final long touchedBytes() {
+        return bytes(zeroedWords);
+    }
+
+    final void copyTo(int index, int count, MutableDirectBuffer to, int offset) {
+        to.boundsCheck(offset, count * Long.BYTES);
+        long from = address + bytes(Objects.checkFromIndexSize(index, count, words));
+        UnsafeApi.copyMemory(null, from, to.byteArray(), to.addressOffset() + offset, bytes(count));
+    }
+
+    final void copyFrom(int index, int count, DirectBuffer from) {
+        from.boundsCheck(0, count * Long.BYTES);
+        long to = address + bytes(Objects.checkFromIndexSize(index, count, words));
+        UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), null, to, bytes(count));
+    }
+
+    private void reserve(int minWords) {
+        if (minWords <= capacity) {
+            return;
+        }
+        if (minWords > MAX_WORDS) {
+            throw new IllegalStateException(
+                    "an array of state has reached its limit of " + bytes(MAX_WORDS) + " bytes");
+        }
+        long wanted = Long.highestOneBit(bytes(minWords) + OVERHEAD_BYTES) * 2;
+        long size = (wanted > MAX_SMALL_BYTES ? Math.max(wanted, MIN_LARGE_BYTES) : wanted) - OVERHEAD_BYTES;
+        long padding = address - allocation.start;
+        allocation.start = UnsafeApi.reallocateMemory(allocation.start, size + CACHE_LINE_BYTES);
+        capacity = (int) Math.min(MAX_WORDS, size / Long.BYTES);
+        address = (allocation.start + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
+        if (address != allocation.start + padding) {
+            UnsafeApi.copyMemory(allocation.start + padding, address, touchedBytes());
+        }
+    }
+
+    private static long bytes(int words) {
+        return (long) words * Long.BYTES;
+    }
+
+    private static final class Allocation implements Runnable {
+        volatile long start;
+
+        @Override
+        public void run() {
+            UnsafeApi.freeMemory(start);
+        }
+    }
+}

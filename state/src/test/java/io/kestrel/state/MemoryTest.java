@@ -1,0 +1,98 @@
+package io.kestrel.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.replication.Image;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryTest {
+    private static final int WORDS = 100_003;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Memory memory = new Memory(7);
+    private final LongArray array = memory.array(WORDS);
+
+    @Test
+    void anImageHoldsTheStateOfItsStartWhateverIsWrittenMeanwhile() throws IOException {
+        scribble(WORDS);
+        long[] atStart = contents(array);
+        long digestAtStart = memory.digest();
+
+        byte[] image = read(memory.image(), () -> {
+            array.grow(array.length() + 3000);
+            scribble(50);
+        });
+
+        Memory restored = new Memory(7);
+        LongArray copy = restored.array(0);
+        restored.restore(new ByteArrayInputStream(image));
+        assertThat(contents(copy)).isEqualTo(atStart).isNotEqualTo(Arrays.copyOf(contents(array), WORDS));
+        assertThat(restored.digest()).isEqualTo(digestAtStart).isNotEqualTo(memory.digest());
+        copy.grow(2 * WORDS);
+        assertThat(Arrays.copyOfRange(contents(copy), WORDS, 2 * WORDS)).containsOnly(0);
+    }
+
+    @Test
+    void aStalledImageGrowsNoLargerThanTheState() {
+        Image image = memory.image();
+        scribble(20 * WORDS);
+
+        assertThat(read(image, () -> {})).hasSizeLessThan(WORDS * Long.BYTES * 8 / 7);
+    }
+
+    @Test
+    void anImageOfAnotherLayoutIsRefused() {
+        Memory newer = new Memory(8);
+        newer.array(0);
+
+        assertThatThrownBy(() -> newer.restore(new ByteArrayInputStream(read(memory.image(), () -> {}))))
+                .isInstanceOf(IOException.class)
+                .hasMessage("the image's layout version is 7, but this program needs 8");
+    }
+
+    @Test
+    void aCutImageIsRefused() {
+        byte[] image = read(memory.image(), () -> {});
+        Memory restored = new Memory(7);
+        restored.array(0);
+
+        assertThatThrownBy(() -> restored.restore(new ByteArrayInputStream(image, 0, image.length - 1)))
+                .isInstanceOf(EOFException.class);
+    }
+
+    @Test
+    void nothingOutsideAnArrayCanBeReached() {
+        assertThatThrownBy(() -> array.get(WORDS)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> array.set(-1, 1)).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    private void scribble(int writes) {
+        for (int write = 0; write < writes; write++) {
+            array.set(random.nextInt(array.length()), random.nextLong());
+        }
+    }
+
+    private static long[] contents(LongArray array) {
+        return IntStream.range(0, array.length()).mapToLong(array::get).toArray();
+    }
+
+    private static byte[] read(Image image, Runnable betweenChunks) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (boolean more = true; more; ) {
+            betweenChunks.run();
+            ByteBuffer chunk = ByteBuffer.allocate(4096);
+            more = image.writeTo(chunk);
+            bytes.write(chunk.array(), 0, chunk.position());
+        }
+        return bytes.toByteArray();
+    }
+}
