@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.state.Fields;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -98,7 +99,9 @@ final class Accounts {
 
     /** {@link Pool#NONE}, whose fields read as zero, unless the account is this group's and has been used. */
     int slot(int account) {
-        return account >= 0 && account <= highestUsedAccount() ? slots.getInt(account) : Pool.NONE;
+        return account >= 0 && account <= highestUsedAccount()
+                ? (int) (slots.get(account / 2) >>> halfOf(account))
+                : Pool.NONE;
     }
 
     /** The slot of a placed account. */
@@ -109,9 +112,14 @@ final class Accounts {
             details.allocate();
             setInt(slot, ID, account);
             slots.grow(account / 2 + 1);
-            slots.setInt(account, slot);
+            slots.add(account / 2, (long) slot << halfOf(account));
         }
         return slot;
+    }
+
+    /** Two accounts share a word, so that more of them stay in the cache. */
+    private static int halfOf(int account) {
+        return (account & 1) * Integer.SIZE;
     }
 
     /** No higher account has a slot. */
@@ -124,23 +132,31 @@ final class Accounts {
     }
 
     long get(int slot, int field) {
-        return hot.get(slot, field);
+        return Fields.getLong(hot.view(slot), field);
     }
 
     void set(int slot, int field, long value) {
         hot.set(slot, field, value);
     }
 
-    long add(int slot, int field, long amount) {
-        return hot.add(slot, field, amount);
+    long nextReport(int slot) {
+        long account = hot.edit(slot);
+        long number = Fields.getLong(account, LAST_REPORT) + 1;
+        Fields.putLong(account, LAST_REPORT, number);
+        return number;
     }
 
     int getInt(int slot, int field) {
-        return hot.getInt(slot, field);
+        return Fields.getInt(hot.view(slot), field);
     }
 
     void setInt(int slot, int field, int value) {
-        hot.setInt(slot, field, value);
+        Fields.putInt(hot.edit(slot), field, value);
+    }
+
+    /** For several changes at once, with {@link Fields}. */
+    long edit(int slot) {
+        return hot.edit(slot);
     }
 
     long detail(int slot, int field) {
@@ -157,5 +173,6 @@ final class Accounts {
 
     void setFlag(int slot, int flag, boolean on) {
         setInt(slot, FLAGS, (getInt(slot, FLAGS) & ~flag) | (on ? flag : 0));
+        hot.addToDigest(slot + (long) getInt(slot, FLAGS));
     }
 }

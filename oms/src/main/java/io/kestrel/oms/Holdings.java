@@ -1,5 +1,8 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -22,13 +25,13 @@ final class Holdings {
     /** Cash is not in it: the account points to that. */
     private final HashIndex index;
 
-    private final LongArray moves;
+    private final LongArray version;
 
     Holdings(Memory memory, Accounts accounts) {
         this.accounts = accounts;
         pool = new Pool(memory, FIELDS);
         index = new HashIndex(memory);
-        moves = memory.array(1);
+        version = memory.array(1);
     }
 
     /** {@link Pool#NONE}, which holds nothing, if the account never had the asset. */
@@ -37,6 +40,10 @@ final class Holdings {
             return cash(slot);
         }
         int hash = hash(slot, asset);
+        int likely = index.firstRecord(hash);
+        if (likely == Pool.NONE || pool.get(likely, KEY) == key(slot, asset)) {
+            return likely;
+        }
         for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
             if (pool.get(index.record(at), KEY) == key(slot, asset)) {
                 return index.record(at);
@@ -93,13 +100,16 @@ final class Holdings {
 
     /** Takes {@code amount} out of what is frozen. Of that, {@code returned} is available again and the rest is spent. */
     void unfreeze(int holding, long amount, long returned) {
-        pool.add(holding, FROZEN, -amount);
-        credit(holding, returned);
+        long record = pool.edit(holding);
+        long available = getLong(record, AVAILABLE) + returned;
+        long frozen = getLong(record, FROZEN) - amount;
+        putLong(record, AVAILABLE, available);
+        putLong(record, FROZEN, frozen);
+        pool.addToDigest((available + holding) * 31 + frozen);
     }
 
     void credit(int holding, long amount) {
         pool.add(holding, AVAILABLE, amount);
-        moves.add(0, 1);
     }
 
     long available(int holding) {
@@ -127,8 +137,12 @@ final class Holdings {
         return pool.size();
     }
 
-    /** Rises whenever funds move. */
+    /** Called once for each entry of the log that moves funds. */
+    void raiseVersion() {
+        version.add(0, 1);
+    }
+
     long version() {
-        return moves.get(0);
+        return version.get(0);
     }
 }

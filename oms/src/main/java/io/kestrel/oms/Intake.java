@@ -9,6 +9,8 @@ import org.agrona.DirectBuffer;
 /** Takes a gateway's batch apart, and hands each item to the part that decides on it. */
 final class Intake {
     private final Venue venue;
+    private final OpenOrders orders;
+    private final Holdings holdings;
     private final RequestDesk desk;
     private final Sessions sessions;
     private final Reader items = new Reader();
@@ -18,6 +20,8 @@ final class Intake {
 
     Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
+        orders = state.orders;
+        holdings = state.holdings;
         this.desk = desk;
         this.sessions = sessions;
         lookahead = new Lookahead(state);
@@ -25,6 +29,7 @@ final class Intake {
     }
 
     void onBatch(DirectBuffer batch, long timeMs) {
+        long ordersBefore = orders.count();
         items.wrap(batch);
 
         while (items.remaining() > 0) {
@@ -36,6 +41,9 @@ final class Intake {
             for (int at = 0; at < count; at++) {
                 apply(next[at], timeMs);
             }
+        }
+        if (orders.count() != ordersBefore) {
+            holdings.raiseVersion();
         }
     }
 

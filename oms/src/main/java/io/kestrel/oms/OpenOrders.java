@@ -1,5 +1,11 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putInt;
+import static io.kestrel.state.Fields.putLong;
+
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.Memory;
@@ -39,31 +45,46 @@ final class OpenOrders {
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
     void add(int slot, Request request, int holding) {
-        int order = pool.allocate();
-        int older = newest(slot);
-        pool.setInt(order, INSTRUMENT_AND_SIDE, request.instrument << 1 | (request.buy ? 1 : 0));
-        pool.setInt(order, SLOT, slot);
-        pool.set(order, REQUEST, request.number);
-        pool.set(order, PRICE, request.price);
-        pool.set(order, OPEN, request.quantity);
-        pool.setInt(order, HOLDING, holding);
-        pool.setInt(order, OLDER, older);
-        setNewer(slot, older, order);
-        accounts.setInt(slot, Accounts.NEWEST_ORDER, order);
-        accounts.setInt(slot, Accounts.OPEN_ORDERS, accounts.getInt(slot, Accounts.OPEN_ORDERS) + 1);
+        int order = pool.allocateUncleared();
+        long account = accounts.edit(slot);
+        int older = getInt(account, Accounts.NEWEST_ORDER);
+        long record = pool.edit(order);
+        putInt(record, INSTRUMENT_AND_SIDE, request.instrument << 1 | (request.buy ? 1 : 0));
+        putInt(record, SLOT, slot);
+        putInt(record, OLDER, older);
+        putInt(record, NEWER, Pool.NONE);
+        putInt(record, HOLDING, holding);
+        putLong(record, REQUEST, request.number);
+        putLong(record, PRICE, request.price);
+        putLong(record, OPEN, request.quantity);
+        putLong(record, FILLED, 0);
+        putLong(record, IMPROVEMENT, 0);
+        pool.addToDigest(request.price * 31 + request.quantity);
+        setNewer(account, older, order);
+        putInt(account, Accounts.NEWEST_ORDER, order);
+        putInt(account, Accounts.OPEN_ORDERS, getInt(account, Accounts.OPEN_ORDERS) + 1);
         index.add(hash(slot, request.number), order);
     }
 
     /** The order, or {@link Pool#NONE}, whose fields read as zero. */
     int find(int slot, long request) {
         int hash = hash(slot, request);
+        int likely = index.firstRecord(hash);
+        if (likely == Pool.NONE || isFor(likely, slot, request)) {
+            return likely;
+        }
         for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
             int order = index.record(at);
-            if (request(order) == request && slot(order) == slot) {
+            if (isFor(order, slot, request)) {
                 return order;
             }
         }
         return Pool.NONE;
+    }
+
+    private boolean isFor(int order, int slot, long request) {
+        long record = pool.view(order);
+        return getLong(record, REQUEST) == request && getInt(record, SLOT) == slot;
     }
 
     HashIndex index() {
@@ -79,17 +100,19 @@ final class OpenOrders {
         if (pool.add(order, OPEN, -lots) > 0) {
             return;
         }
-        int slot = slot(order);
-        int older = older(order);
-        int newer = newer(order);
-        setNewer(slot, older, newer);
+        long record = pool.view(order);
+        int slot = getInt(record, SLOT);
+        int older = getInt(record, OLDER);
+        int newer = getInt(record, NEWER);
+        long account = accounts.edit(slot);
+        setNewer(account, older, newer);
         if (newer == Pool.NONE) {
-            accounts.setInt(slot, Accounts.NEWEST_ORDER, older);
+            putInt(account, Accounts.NEWEST_ORDER, older);
         } else {
-            pool.setInt(newer, OLDER, older);
+            putInt(pool.edit(newer), OLDER, older);
         }
-        accounts.setInt(slot, Accounts.OPEN_ORDERS, accounts.getInt(slot, Accounts.OPEN_ORDERS) - 1);
-        index.remove(hash(slot, request(order)), order);
+        putInt(account, Accounts.OPEN_ORDERS, getInt(account, Accounts.OPEN_ORDERS) - 1);
+        index.remove(hash(slot, getLong(record, REQUEST)), order);
         pool.free(order);
     }
 
@@ -124,11 +147,11 @@ final class OpenOrders {
         return fromOldest;
     }
 
-    private void setNewer(int slot, int order, int newer) {
+    private void setNewer(long account, int order, int newer) {
         if (order == Pool.NONE) {
-            accounts.setInt(slot, Accounts.OLDEST_ORDER, newer);
+            putInt(account, Accounts.OLDEST_ORDER, newer);
         } else {
-            pool.setInt(order, NEWER, newer);
+            putInt(pool.edit(order), NEWER, newer);
         }
     }
 
@@ -141,24 +164,24 @@ final class OpenOrders {
     }
 
     int older(int order) {
-        return pool.getInt(order, OLDER);
+        return getInt(pool.view(order), OLDER);
     }
 
     int newer(int order) {
-        return pool.getInt(order, NEWER);
+        return getInt(pool.view(order), NEWER);
     }
 
     /** {@link Pool#NONE} for a record that is not in use. */
     int slot(int order) {
-        return pool.getInt(order, SLOT);
+        return getInt(pool.view(order), SLOT);
     }
 
     int instrument(int order) {
-        return pool.getInt(order, INSTRUMENT_AND_SIDE) >>> 1;
+        return getInt(pool.view(order), INSTRUMENT_AND_SIDE) >>> 1;
     }
 
     boolean buys(int order) {
-        return (pool.getInt(order, INSTRUMENT_AND_SIDE) & 1) != 0;
+        return (getInt(pool.view(order), INSTRUMENT_AND_SIDE) & 1) != 0;
     }
 
     long request(int order) {
@@ -182,7 +205,19 @@ final class OpenOrders {
     }
 
     int holding(int order) {
-        return pool.getInt(order, HOLDING);
+        return getInt(pool.view(order), HOLDING);
+    }
+
+    /** Sets a report's fields that describe the order. */
+    void describe(int order, Report into) {
+        long record = pool.view(order);
+        into.request = getLong(record, REQUEST);
+        into.instrument = getInt(record, INSTRUMENT_AND_SIDE) >>> 1;
+        into.buy = (getInt(record, INSTRUMENT_AND_SIDE) & 1) != 0;
+        into.orderPrice = getLong(record, PRICE);
+        into.open = getLong(record, OPEN);
+        into.filled = getLong(record, FILLED);
+        into.improvement = getLong(record, IMPROVEMENT);
     }
 
     /** What this many of the order's open lots have frozen. It fits, because all of them did. */

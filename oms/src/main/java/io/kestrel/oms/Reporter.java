@@ -104,14 +104,10 @@ final class Reporter {
     }
 
     private void startExecution(Kind kind, int account, int order, long lots) {
-        start(kind, account, orders.slot(order), orders.request(order));
-        report.instrument = orders.instrument(order);
-        report.buy = orders.buys(order);
-        report.orderPrice = orders.price(order);
+        start(kind, account, orders.slot(order), 0);
+        orders.describe(order, report);
         report.quantity = lots;
-        report.open = orders.open(order) - lots;
-        report.filled = orders.filled(order);
-        report.improvement = orders.improvement(order);
+        report.open -= lots;
     }
 
     private void start(Kind kind, int account, int slot, long request) {
@@ -120,7 +116,7 @@ final class Reporter {
         report.request = request;
 
         if (kind.isNumbered()) {
-            report.number = accounts.add(slot, Accounts.LAST_REPORT, 1);
+            report.number = accounts.nextReport(slot);
         }
     }
 

@@ -1,9 +1,13 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
 
 /**
  * For each matching group, a queue of the requests written to its orders stream. A receipt says only "your next n have
@@ -29,30 +33,34 @@ final class SentRequests {
     /** A chunk's entries are followed by one word, which links it to the next chunk. */
     private static final int CHUNK_WORDS = 1024;
 
-    // A queue. The free chunks hang from queue 0, which no matching group has.
+    // A queue, whose reference is its matching group.
     private static final int OLDEST = 0;
     private static final int FIRST_WAITING = 1;
     private static final int END = 2;
     private static final int ANSWERED = 3;
     private static final int WAITING = 4;
     private static final int QUEUE_WORDS = 5;
-    private static final int FREE_CHUNK = 0;
 
-    private final LongArray queues;
+    private final Pool queues;
     private final LongArray entries;
+    private final LongArray freeChunk;
 
     SentRequests(Memory memory) {
-        queues = memory.array((Instrument.MAX_MATCHING_GROUP + 1) * QUEUE_WORDS);
+        queues = new Pool(memory, QUEUE_WORDS);
+        while (queues.size() < Instrument.MAX_MATCHING_GROUP) {
+            queues.allocate();
+        }
+        freeChunk = memory.array(1);
         entries = memory.array(CHUNK_WORDS);
     }
 
     void add(int group, Request request) {
-        int queue = group * QUEUE_WORDS;
-        int entry = (int) queues.get(queue + END);
+        long queue = queues.edit(group);
+        int entry = (int) getLong(queue, END);
         if (entry == NONE) {
             entry = newChunk();
-            queues.set(queue + OLDEST, entry);
-            queues.set(queue + FIRST_WAITING, entry);
+            putLong(queue, OLDEST, entry);
+            putLong(queue, FIRST_WAITING, entry);
         }
         entries.set(entry + ACCOUNT, request.account);
         entries.set(entry + NUMBER, request.number);
@@ -60,18 +68,18 @@ final class SentRequests {
         if (isLastInChunk(entry)) {
             entries.set(entry + ENTRY_WORDS, newChunk());
         }
-        queues.set(queue + END, next(entry));
-        queues.add(queue + WAITING, 1);
+        putLong(queue, END, next(entry));
+        count(queue, WAITING, 1);
     }
 
     long waiting(int group) {
-        return queues.get(group * QUEUE_WORDS + WAITING);
+        return queues.get(group, WAITING);
     }
 
     /** Lists as many of the oldest {@code limit} waiting entries as fit, and returns how many. */
     int peekWaiting(int group, int[] into, int limit) {
         int count = Math.min(limit, into.length);
-        int entry = (int) queues.get(group * QUEUE_WORDS + FIRST_WAITING);
+        int entry = (int) queues.get(group, FIRST_WAITING);
         for (int at = 0; at < count; at++) {
             into[at] = entry;
             entry = next(entry);
@@ -81,12 +89,12 @@ final class SentRequests {
 
     /** Gives the oldest waiting entry its sequence, and returns it. */
     int answerNext(int group, long sequence) {
-        int queue = group * QUEUE_WORDS;
-        int entry = (int) queues.get(queue + FIRST_WAITING);
+        long queue = queues.edit(group);
+        int entry = (int) getLong(queue, FIRST_WAITING);
         entries.set(entry + SEQUENCE, sequence);
-        queues.set(queue + FIRST_WAITING, next(entry));
-        queues.add(queue + WAITING, -1);
-        if (queues.add(queue + ANSWERED, 1) > MAX_ANSWERED) {
+        putLong(queue, FIRST_WAITING, next(entry));
+        count(queue, WAITING, -1);
+        if (count(queue, ANSWERED, 1) > MAX_ANSWERED) {
             dropOldest(queue);
         }
         return entry;
@@ -94,9 +102,9 @@ final class SentRequests {
 
     /** Drops the answered entries before a sequence. Returns the number of the request that has it, or zero. */
     long advanceTo(int group, long sequence) {
-        int queue = group * QUEUE_WORDS;
-        while (queues.get(queue + ANSWERED) > 0) {
-            int entry = (int) queues.get(queue + OLDEST);
+        long queue = queues.edit(group);
+        while (getLong(queue, ANSWERED) > 0) {
+            int entry = (int) getLong(queue, OLDEST);
             if (entries.get(entry + SEQUENCE) >= sequence) {
                 return entries.get(entry + SEQUENCE) == sequence ? number(entry) : 0;
             }
@@ -114,25 +122,31 @@ final class SentRequests {
         return entries.get(entry + NUMBER);
     }
 
-    private void dropOldest(int queue) {
-        int entry = (int) queues.get(queue + OLDEST);
+    private void dropOldest(long queue) {
+        int entry = (int) getLong(queue, OLDEST);
 
-        queues.set(queue + OLDEST, next(entry));
-        queues.add(queue + ANSWERED, -1);
+        putLong(queue, OLDEST, next(entry));
+        count(queue, ANSWERED, -1);
         if (isLastInChunk(entry)) {
             int chunk = entry & -CHUNK_WORDS;
-            entries.set(chunk, queues.get(FREE_CHUNK));
-            queues.set(FREE_CHUNK, chunk);
+            entries.set(chunk, freeChunk.get(0));
+            freeChunk.set(0, chunk);
         }
     }
 
+    private static long count(long queue, int field, int change) {
+        long count = getLong(queue, field) + change;
+        putLong(queue, field, count);
+        return count;
+    }
+
     private int newChunk() {
-        int chunk = (int) queues.get(FREE_CHUNK);
+        int chunk = (int) freeChunk.get(0);
         if (chunk == NONE) {
             chunk = entries.length();
             entries.grow(Math.addExact(chunk, CHUNK_WORDS));
         } else {
-            queues.set(FREE_CHUNK, entries.get(chunk));
+            freeChunk.set(0, entries.get(chunk));
         }
         return chunk;
     }

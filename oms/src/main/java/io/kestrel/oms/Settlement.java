@@ -63,6 +63,7 @@ final class Settlement {
             }
         }
         sent.advanceTo(group, lastSequence);
+        holdings.raiseVersion();
         return true;
     }
 

@@ -76,6 +76,7 @@ final class Treasury {
         keys.set(row, CONTENT, content(transfer));
         keys.set(row, AUDIT_INDEX, state.auditTrail.size());
         rehearse(transfer.movements());
+        state.holdings.raiseVersion();
         for (Movement movement : transfer.movements()) {
             int holding = state.holdings.open(state.accounts.open(movement.account()), movement.asset());
             state.holdings.credit(holding, movement.amount());
