@@ -7,6 +7,7 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -106,8 +107,12 @@ public final class Maintenance {
             throw new IllegalArgumentException(node.dataDir() + " is not empty; add --erase to delete what is in it");
         }
         takeOut(process);
-        Creation.contentsOf(node).forEach(entry -> IoUtil.delete(entry.toFile(), false));
-        SharedScratchpad.delete(cluster.config().id(), node.name());
+        // The lock keeps out a supervisor that would start the node again.
+        try (FileDisk locked = FileDisk.lock(node.dataDir())) {
+            SharedScratchpad.delete(cluster.config().id(), node.name());
+            Creation.contentsOf(node).forEach(entry -> IoUtil.delete(entry.toFile(), false));
+            locked.syncFolder();
+        }
         bringBack(process);
     }
 
