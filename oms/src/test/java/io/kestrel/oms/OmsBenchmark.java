@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /**
- * Times the order-management machine alone: each request, its receipt and its results. The real matcher and the
- * generator run on the same thread, untimed, so they disturb the caches as a node's other work would.
+ * Times the order-management machine alone: each request, its receipt and its results. Each phase's log is made first,
+ * with the real matcher, and then applied as a follower would apply it.
  *
  * <p>Arguments: resting orders, timed requests, requests a batch. {@code oms/bench} runs it.
  */
@@ -43,12 +43,9 @@ final class OmsBenchmark {
     private final Writer batch = new Writer();
     private final com.sun.management.ThreadMXBean threads =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private long submitNs;
-    private long receiptNs;
-    private long resultNs;
-    private long results;
-    private long reportBytes;
-    private long allocatedBytes;
+
+    /** A gateway's batch, then an earlier batch's receipts, then a still earlier one's results. */
+    private record Round(DirectBuffer batch, Block receipts, Block results) {}
 
     public static void main(String[] args) {
         int resting = Integer.parseInt(args[0]);
@@ -56,9 +53,9 @@ final class OmsBenchmark {
         int batchSize = Integer.parseInt(args[2]);
         OmsBenchmark benchmark = new OmsBenchmark();
         benchmark.setUp();
-        benchmark.run("warm-up", 2_000_000, batchSize, benchmark.traffic::steady);
-        benchmark.run("growing", resting, batchSize, benchmark.traffic::resting);
-        benchmark.run("steady", requests, batchSize, benchmark.traffic::steady);
+        benchmark.run("warm-up", benchmark.record(2_000_000, batchSize, benchmark.traffic::steady));
+        benchmark.run("growing", benchmark.record(resting, batchSize, benchmark.traffic::resting));
+        benchmark.run("steady", benchmark.record(requests, batchSize, benchmark.traffic::steady));
     }
 
     private void setUp() {
@@ -87,59 +84,78 @@ final class OmsBenchmark {
         }
     }
 
-    private void run(String phase, int requests, int batchSize, Supplier<Request> source) {
-        submitNs = receiptNs = resultNs = results = reportBytes = allocatedBytes = 0;
-        long firstOrder = stream("orders-1-1").lastId();
+    private List<Round> record(int requests, int batchSize, Supplier<Request> source) {
+        List<Round> rounds = new ArrayList<>();
+        TestStream orders = new TestStream();
         for (int sent = 0; sent < requests; sent += batchSize) {
             streams.values().forEach(TestStream::clear);
+            orders.clear();
             batch.clear();
             for (int at = 0; at < batchSize; at++) {
-                Submission.request(batch, 1, source.get());
+                Request request = source.get();
+                Submission.request(batch, 1, request);
+                request.write(orders.begin());
+                orders.end();
             }
-            roundTrip(IN_FLIGHT / batchSize);
+            matcher.onBlock("orders-1-1", orders.all(), 0);
+            int lag = IN_FLIGHT / batchSize;
+            rounds.add(new Round(
+                    Writer.copyOf(batch.view()),
+                    delay("receipts-1", receiptBlocks, lag),
+                    delay("results-1", resultBlocks, 2 * lag)));
         }
-        double count = (double) (stream("orders-1-1").lastId() - firstOrder);
-        if (count < requests) {
-            throw new IllegalStateException("only " + count + " of " + requests + " requests were accepted");
+        return rounds;
+    }
+
+    private Block delay(String stream, Deque<Block> onTheirWay, int batches) {
+        onTheirWay.add(stream(stream).all().copy());
+        return onTheirWay.size() > batches ? onTheirWay.remove() : new TestStream().all();
+    }
+
+    private void run(String phase, List<Round> rounds) {
+        long submitNs = 0;
+        long receiptNs = 0;
+        long resultNs = 0;
+        long reportBytes = 0;
+        TestStream orders = stream("orders-1-1");
+        TestStream reports = stream("reports-1");
+        TestStream trades = stream("trades-1");
+        long firstOrder = orders.lastId();
+        long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
+        for (Round round : rounds) {
+            long startNs = System.nanoTime();
+            oms.onSubmit(round.batch, 0);
+            long submittedNs = System.nanoTime();
+            oms.onBlock("receipts-1", round.receipts, 0);
+            long answeredNs = System.nanoTime();
+            oms.onBlock("results-1", round.results, 0);
+            resultNs += System.nanoTime() - answeredNs;
+            receiptNs += answeredNs - submittedNs;
+            submitNs += submittedNs - startNs;
+            reportBytes += reports.bytes();
+            orders.clear();
+            reports.clear();
+            trades.clear();
+        }
+        long allocated = threads.getCurrentThreadAllocatedBytes() - allocatedBefore;
+        double count = (double) (orders.lastId() - firstOrder);
+        OmsReply.Venue venue =
+                (OmsReply.Venue) OmsReply.CODEC.decode(oms.onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue())));
+        if (venue.strayResults() != 0 || venue.awaitingReceipt() > IN_FLIGHT) {
+            throw new IllegalStateException("the machine and the matcher disagree: " + venue);
         }
         System.out.printf(
                 "%s: %d open; a request has %.2f results, %.1f report bytes, %.2f bytes allocated;"
                         + " ns in submit %.0f, receipt %.0f, results %.0f; %.2f million requests/s%n",
                 phase,
                 oms.openOrders(),
-                results / count,
+                rounds.stream().mapToLong(round -> round.results.count()).sum() / count,
                 reportBytes / count,
-                allocatedBytes / count,
+                allocated / count,
                 submitNs / count,
                 receiptNs / count,
                 resultNs / count,
                 count * 1e3 / (submitNs + receiptNs + resultNs));
-    }
-
-    private void roundTrip(int lagBatches) {
-        submitNs += time(() -> oms.onSubmit(batch.view(), 0));
-        matcher.onBlock("orders-1-1", stream("orders-1-1").all(), 0);
-        receiptBlocks.add(stream("receipts-1").all().copy());
-        resultBlocks.add(stream("results-1").all().copy());
-        if (receiptBlocks.size() > lagBatches) {
-            Block block = receiptBlocks.remove();
-            receiptNs += time(() -> oms.onBlock("receipts-1", block, 0));
-        }
-        if (resultBlocks.size() > 2 * lagBatches) {
-            Block block = resultBlocks.remove();
-            resultNs += time(() -> oms.onBlock("results-1", block, 0));
-            results += block.count();
-        }
-        reportBytes += stream("reports-1").all().messages().capacity();
-    }
-
-    private long time(Runnable work) {
-        long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
-        long startNs = System.nanoTime();
-        work.run();
-        long elapsedNs = System.nanoTime() - startNs;
-        allocatedBytes += threads.getCurrentThreadAllocatedBytes() - allocatedBefore;
-        return elapsedNs;
     }
 
     private TestStream stream(String name) {

@@ -62,6 +62,10 @@ final class TestStream implements Outbox {
         return block(trimmedId, lastId());
     }
 
+    int bytes() {
+        return bytes.length();
+    }
+
     void clear() {
         trimmedId = lastId();
         bytes.clear();
