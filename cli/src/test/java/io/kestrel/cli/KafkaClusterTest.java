@@ -1,0 +1,142 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.StreamConsumer;
+import io.kestrel.kafka.LocalKafka;
+import io.kestrel.kafka.StockConsumer;
+import io.kestrel.lab.bench.Scene;
+import io.kestrel.lab.bench.ScratchCluster;
+import io.kestrel.lab.bench.Trial;
+import io.kestrel.lab.tape.Generator;
+import io.kestrel.lab.tape.Workload;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.Layout;
+import io.kestrel.operations.NodeProcess;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole clusters on three real brokers. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class KafkaClusterTest {
+    private static final String RESULTS = "results-1";
+
+    private LocalKafka kafka;
+
+    @BeforeAll
+    void startBrokers(@TempDir Path folder) throws IOException {
+        kafka = LocalKafka.on(folder, 3);
+        kafka.startAll(false, "");
+    }
+
+    @AfterAll
+    void stopBrokers() {
+        kafka.close();
+    }
+
+    @Test
+    void theCommandsWorkWithNoBusNodesAndTrimmingFollowsTheConsumers(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            Cluster.create(test.dir(), layout(test.port()).replicas(1)).close();
+            Path file = Cluster.fileIn(test.dir());
+            assertThat(file).content().contains("trim_margin_ms = 120000").doesNotContain("bus-1");
+            Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
+            test.ok("up --kafka " + kafka.bootstrap());
+            Path tape = folder.resolve("tape.csv");
+            Run.kestrel(List.of(
+                            "tape", "--rate=500", "--seconds=2", "--instruments=4", "--accounts=20", "--out=" + tape))
+                    .lines();
+
+            try (Cluster cluster = test.open();
+                    var audit = StreamConsumer.open(cluster.bus(), RESULTS, "audit")) {
+                test.ok("load --tape " + tape + " --quote 1000000000000 --base 1000000000");
+                test.ok("verify");
+                test.awaitStatus("the trades' trim", status -> isTrimmed(status, "trades-1"));
+                ClusterStatus.StreamState held =
+                        cluster.status().stream(RESULTS).orElseThrow();
+                assertThat(held.trimmedId()).isZero();
+                assertThat(StockConsumer.readAll(
+                                        kafka.bootstrap(),
+                                        "kestrel." + cluster.config().id() + "." + RESULTS)
+                                .id())
+                        .isEqualTo(held.lastId());
+                assertThat(test.ok("tail --stream " + RESULTS + " --from 1 --count " + held.lastId()))
+                        .hasSize(1 + (int) held.lastId());
+
+                for (long id = 0; id < held.lastId(); ) {
+                    for (Message message : audit.poll(TestCluster.PATIENCE)) {
+                        assertThat(message.prevId()).isEqualTo(id++);
+                    }
+                }
+                audit.commit(held.lastId());
+                test.awaitStatus("the results' trim", status -> isTrimmed(status, RESULTS));
+            }
+        }
+    }
+
+    @Test
+    void theRecordIsRightAfterAWokenLeaderAndAnOutageOfEveryBroker(@TempDir Path parent) throws IOException {
+        try (var scratch = new ScratchCluster(parent, layout(ScratchCluster.freePorts()))) {
+            var workload = new Workload(Workload.Mix.BURST, 500, 20, 0, 4, 20, false, 1);
+            Trial.Findings findings = new Trial(scratch, Generator.generate(workload), System.out::println)
+                    .script(this::dealFaults)
+                    .run();
+
+            assertThat(findings.record().count(Outcome.ACCEPTED)).isEqualTo(workload.requests());
+        }
+    }
+
+    private Layout layout(int port) {
+        return new Layout().port(port).instruments(4).accounts(20).gateways(1).kafka(kafka.bootstrap());
+    }
+
+    private void dealFaults(Scene scene) throws IOException {
+        scene.sleepUntil(Duration.ofSeconds(2));
+        NodeProcess frozen = scene.leader("matching-1");
+        scene.mark("kill every broker");
+        List.of(1, 2, 3).forEach(kafka::kill);
+        await(
+                scene,
+                stream ->
+                        stream.lastId() > stream.publishedId() && stream.stuck().contains("Kafka"));
+
+        scene.mark("freeze " + frozen.node().name() + " with its backlog, and kill the oms leader");
+        frozen.pause();
+        NodeProcess killed = scene.leader("oms-1");
+        killed.kill();
+        killed.awaitExit();
+        killed.start();
+        for (int broker = 1; broker <= 3; broker++) {
+            kafka.start(broker);
+        }
+        await(scene, stream -> stream.stuck().isEmpty());
+        frozen.resume();
+    }
+
+    private static void await(Scene scene, Predicate<ClusterStatus.StreamState> condition) throws IOException {
+        assertThat(Await.until(
+                        Duration.ofMinutes(2),
+                        () -> condition.test(
+                                scene.cluster().status().stream(RESULTS).orElseThrow())))
+                .isTrue();
+    }
+
+    private static boolean isTrimmed(ClusterStatus status, String name) {
+        ClusterStatus.StreamState stream = status.stream(name).orElseThrow();
+        return stream.lastId() > 0 && stream.trimmedId() == stream.lastId();
+    }
+}
