@@ -19,17 +19,16 @@ final class Batch {
         final Request request = new Request();
         long sequence;
         int book;
-        int ownerHash;
 
-        /** Of the target if there is one, and otherwise of the request itself. */
-        int requestHash;
+        // For a request with a target: its name, its bucket in the index, and probably the order itself.
+        long targetName;
+        int targetBucket;
+        int target;
 
-        /** The likely target, or for a new order the start of its owner's ring. */
-        int order;
-
-        /** The key that is sought in a tree, and the node that the search has reached. */
+        // For a request that enters an order: where it would be indexed, and a search down a tree.
+        int bucket;
+        int pile;
         long key;
-
         int node;
 
         /** Where the order would rest, if that was sought. */
@@ -58,18 +57,20 @@ final class Batch {
     private final Leaves leaves;
     private final Branches branches;
     private final OrderIndex index;
+private final Owners owners;
     private int size;
     private int searches;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
     private long touched;
 
-    Batch(Queues queues, OrderIndex index) {
+    Batch(Queues queues, OrderIndex index, Owners owners) {
         books = queues.books;
         orders = queues.orders;
         leaves = queues.leaves;
         branches = queues.branches;
         this.index = index;
+this.owners = owners;
         Arrays.setAll(items, at -> new Item());
     }
 
@@ -94,14 +95,14 @@ final class Batch {
         Request request = item.request.read(message);
         item.sequence = sequence;
         item.book = books.book(request.instrument);
-        item.ownerHash = OrderIndex.ownerHash(request.account, request.instrument);
         if (request.hasTarget()) {
-            item.requestHash = OrderIndex.requestHash(request.account, request.target);
+            item.targetName = Orders.shortName(request.account, request.target);
+            item.targetBucket = index.bucket(item.targetName);
             amending.add(size);
-        } else {
-            item.requestHash = OrderIndex.requestHash(request.account, request.number);
         }
         if (request.entersOrder()) {
+            item.bucket = index.bucket(Orders.shortName(request.account, request.number));
+            item.pile = owners.pile(request.account, item.book);
             beginSearch(item, request);
         }
         size++;
@@ -124,26 +125,18 @@ final class Batch {
     }
 
     void lookAhead() {
-        touchIndex();
         while (searches > 0) {
-            touchBranches();
             descendOneLevel();
+            touchBranches();
         }
-        findRings();
         findTargets();
-        touchOrders();
-        touchRestingPlaces();
+        touchTargets();
+        passOverStrangers();
         touchTargetLeaves();
+        touchRestingLeaves();
+        touchPiles();
+touchFrontLeaves();
         touchMakers();
-    }
-
-    private void touchIndex() {
-        long sum = 0;
-        for (int at = 0; at < size; at++) {
-            Item item = items[at];
-            sum += index.touch(item.ownerHash, item.requestHash);
-        }
-        touched = sum;
     }
 
     private void touchBranches() {
@@ -167,54 +160,74 @@ final class Batch {
         searches = left;
     }
 
-    private void findRings() {
-        for (int at = 0; at < resting.size; at++) {
-            Item item = items[resting.items[at]];
-            item.order = index.oldest(item.ownerHash);
-        }
-    }
-
     private void findTargets() {
-        for (int at = 0; at < amending.size; at++) {
-            Item item = items[amending.items[at]];
-            item.order = index.guess(item.ownerHash, item.requestHash);
-        }
-    }
+ for (int at = 0; at < amending.size; at++) {
+Item item = items[amending.items[at]];
+item.target = index.first(item.targetBucket);
+}
+}
 
-    private void touchOrders() {
-        long sum = 0;
-        for (int at = 0; at < size; at++) {
-            sum += orders.touch(items[at].order);
-        }
-        for (int at = 0; at < taking.size; at++) {
-            sum += leaves.touch(-items[taking.items[at]].node);
-        }
-        touched = sum;
-    }
+    private void touchTargets() {
+long sum = 0;
+ for (int at = 0; at < amending.size; at++) {
+Item item = items[amending.items[at]];
+sum += orders.account(item.target);
+}
+touched = sum;
+}
 
-    private void touchRestingPlaces() {
-        long sum = 0;
-        for (int at = 0; at < resting.size; at++) {
-            Item item = items[resting.items[at]];
-            sum += leaves.touch(-item.node) + orders.newer(orders.older(item.order));
-        }
-        touched = sum;
-    }
+    private void passOverStrangers() {
+long sum = 0;
+ for (int at = 0; at < amending.size; at++) {
+Item item = items[amending.items[at]];
+item.target = orders.selfOrNextInBucket(item.target, item.targetName);
+sum += orders.account(item.target);
+}
+touched = sum;
+}
 
     private void touchTargetLeaves() {
-        long sum = 0;
-        for (int at = 0; at < amending.size; at++) {
-            sum += leaves.touch(Leaves.leafAt(orders.place(items[amending.items[at]].order)));
-        }
-        touched = sum;
-    }
+long sum = 0;
+ for (int at = 0; at < amending.size; at++) {
+Item item = items[amending.items[at]];
+sum += leaves.touch(Leaves.leafAt(orders.place(item.target)));
+}
+touched = sum;
+}
+
+    private void touchRestingLeaves() {
+long sum = 0;
+ for (int at = 0; at < resting.size; at++) {
+Item item = items[resting.items[at]];
+sum += leaves.touch(-item.node) + index.first(item.bucket);
+}
+touched = sum;
+}
+
+    private void touchPiles() {
+long sum = 0;
+ for (int at = 0; at < resting.size; at++) {
+Item item = items[resting.items[at]];
+sum += orders.account(owners.top(item.pile));
+}
+touched = sum;
+}
+
+    private void touchFrontLeaves() {
+long sum = 0;
+ for (int at = 0; at < taking.size; at++) {
+Item item = items[taking.items[at]];
+sum += leaves.touch(-item.node);
+}
+touched = sum;
+}
 
     private void touchMakers() {
         long sum = 0;
         for (int at = 0; at < taking.size; at++) {
             int leaf = -items[taking.items[at]].node;
             for (int rank = 0; rank < MAKERS_TOUCHED; rank++) {
-                sum += orders.touch(leaves.order(leaf, rank));
+                sum += orders.account(leaves.order(leaf, rank));
             }
         }
         touched = sum;

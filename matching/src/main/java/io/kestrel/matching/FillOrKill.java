@@ -17,7 +17,7 @@ final class FillOrKill {
     private final Queues queues;
     private final Orders orders;
     private final Leaves leaves;
-    private final OrderIndex index;
+    private final Owners owners;
 
     /** By owner's hash, the own order that last stood in the way. Only a hint: it is checked before use. */
     private final LongArray blockers;
@@ -29,16 +29,16 @@ final class FillOrKill {
     private int leaf;
     private long lotsMissing;
 
-    FillOrKill(Memory memory, Queues queues, OrderIndex index) {
+    FillOrKill(Memory memory, Queues queues, Owners owners) {
         this.queues = queues;
-        this.index = index;
+        this.owners = owners;
         orders = queues.orders;
         leaves = queues.leaves;
         blockers = memory.array(REMEMBERED_BLOCKERS);
     }
 
     /** {@code limit} is the worst key that the request accepts on the makers' {@code side}. */
-    boolean canFill(int side, long limit, Request request, int ownerHash) {
+    boolean canFill(int side, long limit, Request request) {
         this.side = side;
         this.limit = limit;
         account = request.account;
@@ -52,11 +52,11 @@ final class FillOrKill {
             return lotsMissing <= 0;
         }
         int last = queues.leafFor(side, limit);
-        int hint = Math.floorMod(ownerHash, REMEMBERED_BLOCKERS);
+        int hint = Math.floorMod(Owners.hash(account, Books.bookOf(side)), REMEMBERED_BLOCKERS);
         if (!queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity) || blocks((int) blockers.get(hint))) {
             return false;
         }
-        int blocker = findBlocker(index.oldest(ownerHash));
+        int blocker = findBlocker(owners.oldest(account, Books.bookOf(side)));
         blockers.set(hint, blocker);
         return blocker == Orders.NONE;
     }
@@ -81,7 +81,7 @@ final class FillOrKill {
     }
 
     private boolean blocks(int order) {
-        if (!orders.isOpen(order) || orders.account(order) != account || queues.sideOf(order) != side) {
+        if (!orders.isOpen(order) || orders.account(order) != account || orders.side(order) != side) {
             return false;
         }
         int place = orders.place(order);

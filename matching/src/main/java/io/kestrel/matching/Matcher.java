@@ -12,16 +12,20 @@ final class Matcher {
     private final Queues queues;
     private final Orders orders;
     private final OrderIndex index;
+private final Owners owners;
+private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
     private final Outbox results;
     private final Result result = new Result();
 
-    Matcher(Memory memory, Queues queues, OrderIndex index, Outbox results) {
+    Matcher(Memory memory, Queues queues, OrderIndex index, Owners owners, Outbox results) {
         this.queues = queues;
         this.index = index;
         this.results = results;
         orders = queues.orders;
-        fillOrKill = new FillOrKill(memory, queues, index);
+this.owners = owners;
+closed = new ClosedOrders(orders, index, owners);
+ fillOrKill = new FillOrKill(memory, queues, owners);
     }
 
     /** Applies a batch and empties it. */
@@ -31,7 +35,8 @@ final class Matcher {
         for (int at = 0; at < batch.size(); at++) {
             apply(batch.item(at));
         }
-        index.releaseClosed();
+        closed.release();
+index.grow();
         batch.clear();
     }
 
@@ -61,11 +66,11 @@ final class Matcher {
     /** Cancels or reduces the target, and returns whether it was open. */
     private boolean amendTarget(Batch.Item item) {
         Request request = item.request;
-        int order = item.order;
+        int order = item.target;
         if (!orders.isOpenAs(order, request.account, request.target)) {
-            order = index.find(item.ownerHash, request.account, request.target);
+            order = index.find(item.targetBucket, request.account, request.target);
         }
-        if (order == Orders.NONE || Books.bookOf(queues.sideOf(order)) != item.book) {
+        if (order == Orders.NONE || orders.book(order) != item.book) {
             emit(Result.Kind.MISSED, request.number, 0);
             return false;
         }
@@ -73,33 +78,34 @@ final class Matcher {
             queues.reduce(order, request.quantity);
             emit(Result.Kind.REDUCED, request.target, request.quantity);
         } else {
-            cancel(order);
+emit(Result.Kind.CANCELLED, request.target, orders.quantity(order));
+close(order, item.targetBucket);
         }
         return true;
     }
 
     private void cancelAll(Batch.Item item) {
         // Afterwards the ring ahead of the walk holds only open orders, which nothing can release under it.
-        index.releaseClosed();
-        int next = index.oldest(item.ownerHash);
+        closed.release();
+        int next = owners.oldest(item.request.account, item.book);
         int newest = orders.older(next);
         for (int order = Orders.NONE; order != newest; ) {
             order = next;
             next = orders.newer(order);
-            if (orders.account(order) == item.request.account && Books.bookOf(queues.sideOf(order)) == item.book) {
-                cancel(order);
+            if (orders.account(order) == item.request.account && orders.book(order) == item.book) {
+emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
+close(order);
             }
         }
     }
 
-    private void cancel(int order) {
-        emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
-        close(order);
+    private void close(int order) {
+        close(order, index.bucket(orders.shortName(order)));
     }
 
-    private void close(int order) {
+    private void close(int order, int bucket) {
         queues.remove(order);
-        index.onClosed(order, result.instrument);
+        closed.add(order, bucket);
     }
 
     private void enter(Batch.Item item) {
@@ -111,7 +117,7 @@ final class Matcher {
         boolean rests = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST;
         if (queues.books.bestBound(makers) <= limit) {
             boolean mayTrade = request.tif == TimeInForce.FOK
-                    ? fillOrKill.canFill(makers, limit, request, item.ownerHash)
+                    ? fillOrKill.canFill(makers, limit, request)
                     : request.tif != TimeInForce.POST;
             for (int maker; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; ) {
                 if (!mayTrade || orders.account(maker) == request.account) {
@@ -122,12 +128,10 @@ final class Matcher {
             }
         }
         if (open > 0 && rests) {
-            int order = orders.create(request.account, request.number, open);
+            int order = orders.create(request.account, request.number, side, open);
             queues.add(side, Books.key(side, request.price), order, item.leaf());
-            index.add(
-                    order,
-                    item.ownerHash,
-                    request.hasTarget() ? OrderIndex.requestHash(request.account, request.number) : item.requestHash);
+            index.add(item.bucket, order);
+owners.add(item.pile, order);
         } else if (open > 0) {
             emit(Result.Kind.CANCELLED, request.number, open);
         }

@@ -26,7 +26,8 @@ public final class MatchingMachine implements Machine {
     private final LongArray lastSequence = memory.array(1);
     private final Queues queues = new Queues(memory);
     private final OrderIndex index = new OrderIndex(memory, queues.orders);
-    private final Batch batch = new Batch(queues, index);
+private final Owners owners = new Owners(memory, queues.orders);
+ private final Batch batch = new Batch(queues, index, owners);
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final int group;
@@ -37,7 +38,7 @@ public final class MatchingMachine implements Machine {
     public MatchingMachine(int group, Outboxes outboxes) {
         this.group = group;
         receipts = outboxes.named(Streams.receipts(group));
-        matcher = new Matcher(memory, queues, index, outboxes.named(Streams.results(group)));
+        matcher = new Matcher(memory, queues, index, owners, outboxes.named(Streams.results(group)));
     }
 
     @Override

@@ -1,121 +1,97 @@
 package io.kestrel.matching;
 
-import io.kestrel.state.HashIndex;
+import io.kestrel.state.IntArray;
 import io.kestrel.state.Memory;
 
 /**
- * Finds orders by their owner and request number. The orders of one account on one instrument form a ring in order of
- * age. The oldest is indexed by the owner and the others by their request, so each order costs one entry. Owners whose
- * hashes are equal share a ring, so whoever walks one checks each order.
- *
- * <p>Closed orders stay here until {@link #releaseClosed}, which unlinks many at once so that their cache misses
- * overlap. None is left between entries of the log.
+ * Finds an order by its account and request number. It is a hash table chained through the orders, newest first, so
+ * adding one is two stores and a recent one is found at once. It grows a few buckets at a time (linear hashing).
  */
 final class OrderIndex {
-    private static final int MAX_CLOSED = 256;
+    private static final int GROWTH_STEP = 32;
 
     private final Orders orders;
-    private final HashIndex byOwner;
-    private final HashIndex byRequest;
-
-    private final int[] closed = new int[MAX_CLOSED];
-    private final int[] closedOwnerHashes = new int[MAX_CLOSED];
-    private final int[] closedRequestHashes = new int[MAX_CLOSED];
-    private int closedCount;
+    private final IntArray heads;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private long touched;
+    private int touched;
 
     OrderIndex(Memory memory, Orders orders) {
         this.orders = orders;
-        byOwner = new HashIndex(memory);
-        byRequest = new HashIndex(memory);
+        heads = new IntArray(memory, GROWTH_STEP);
     }
 
-    static int ownerHash(int account, int instrument) {
-        return HashIndex.hash(account, instrument);
+    /** Valid until {@link #grow}. */
+    int bucket(long shortName) {
+        int count = heads.length();
+        int half = Integer.highestOneBit(count);
+        int bucket = (int) (shortName * 0x9E3779B97F4A7C15L >>> Integer.SIZE) & (2 * half - 1);
+        return bucket - (half & ~(bucket - count) >> 31);
     }
 
-    static int requestHash(int account, long request) {
-        return HashIndex.hash(account, request);
+    int first(int bucket) {
+        return heads.get(bucket);
     }
 
-    /** The start of an owner's ring, or none. */
-    int oldest(int ownerHash) {
-        return byOwner.firstRecord(ownerHash);
+    /** The open order with this number, or none. */
+    int find(int bucket, int account, long request) {
+        int order = heads.get(bucket);
+        while (order != Orders.NONE && !orders.isOpenAs(order, account, request)) {
+            order = orders.nextInBucket(order);
+        }
+        return order;
     }
 
-    /** Nearly always what {@link #find} would return for an open order, without reading any order. */
-    int guess(int ownerHash, int requestHash) {
-        int order = byRequest.firstRecord(requestHash);
-        return order | (oldest(ownerHash) & (order - 1) >> 31);
+    void add(int bucket, int order) {
+        orders.setNextInBucket(order, heads.get(bucket));
+        heads.set(bucket, order);
     }
 
-    /** The open order with this number, or none. It may be on another instrument. */
-    int find(int ownerHash, int account, long request) {
-        int hash = requestHash(account, request);
-        for (int slot = byRequest.first(hash); slot != HashIndex.END; slot = byRequest.next(slot, hash)) {
-            if (orders.isOpenAs(byRequest.record(slot), account, request)) {
-                return byRequest.record(slot);
+    void remove(int bucket, int order) {
+        int previous = heads.get(bucket);
+        if (previous == order) {
+            heads.set(bucket, orders.nextInBucket(order));
+            return;
+        }
+        for (int next; (next = orders.nextInBucket(previous)) != order; previous = next) {
+            if (next == Orders.NONE) {
+                throw new IllegalStateException("order " + order + " is not in its bucket, " + bucket);
             }
         }
-        int oldest = oldest(ownerHash);
-        return orders.isOpenAs(oldest, account, request) ? oldest : Orders.NONE;
+        orders.setNextInBucket(previous, orders.nextInBucket(order));
     }
 
-    long touch(int ownerHash, int requestHash) {
-        return byOwner.touch(ownerHash) + byRequest.touch(requestHash);
-    }
-
-    void add(int order, int ownerHash, int requestHash) {
-        int oldest = oldest(ownerHash);
-        if (oldest == Orders.NONE) {
-            byOwner.add(ownerHash, order);
-            orders.link(order, order);
-        } else {
-            orders.link(orders.older(oldest), order);
-            orders.link(order, oldest);
-            byRequest.add(requestHash, order);
+    /** Keeps five buckets for every four orders. */
+    void grow() {
+        while (heads.length() < orders.size() + orders.size() / 4) {
+            int count = heads.length();
+            int from = count - Integer.highestOneBit(count);
+            heads.grow(count + GROWTH_STEP);
+            touchChains(from);
+            for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
+                split(bucket);
+            }
         }
     }
 
-    /** Takes an order that has left its queue. */
-    void onClosed(int order, int instrument) {
-        int account = orders.account(order);
-        closed[closedCount] = order;
-        closedOwnerHashes[closedCount] = ownerHash(account, instrument);
-        closedRequestHashes[closedCount] = requestHash(account, orders.request(order));
-        if (++closedCount == MAX_CLOSED) {
-            releaseClosed();
+    private void touchChains(int from) {
+        int sum = 0;
+        for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
+            sum += orders.account(heads.get(bucket));
         }
-    }
-
-    void releaseClosed() {
-        long sum = 0;
-        for (int at = 0; at < closedCount; at++) {
-            sum += touch(closedOwnerHashes[at], closedRequestHashes[at]);
-            sum += orders.older(orders.newer(closed[at])) + orders.touch(orders.older(closed[at]));
+        for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
+            sum += orders.account(orders.nextInBucket(heads.get(bucket)));
         }
         touched = sum;
-        // Newest first, so that a mass cancel changes its ring's oldest order once and not every time.
-        while (closedCount > 0) {
-            closedCount--;
-            release(closed[closedCount], closedOwnerHashes[closedCount], closedRequestHashes[closedCount]);
-        }
     }
 
-    private void release(int order, int ownerHash, int requestHash) {
-        int newer = orders.newer(order);
-        if (newer == order) {
-            byOwner.remove(ownerHash, order);
-        } else {
-            orders.link(orders.older(order), newer);
-            if (byOwner.replace(ownerHash, order, newer)) {
-                byRequest.remove(requestHash(orders.account(newer), orders.request(newer)), newer);
-            } else {
-                byRequest.remove(requestHash, order);
-            }
+    private void split(int bucket) {
+        int next = heads.get(bucket);
+        heads.set(bucket, Orders.NONE);
+        while (next != Orders.NONE) {
+            int order = next;
+            next = orders.nextInBucket(order);
+            add(bucket(orders.shortName(order)), order);
         }
-        orders.free(order);
     }
 }

@@ -62,11 +62,6 @@ final class Queues {
         return NO_LEAF;
     }
 
-    /** Of an open order. */
-    int sideOf(int order) {
-        return leaves.side(Leaves.leafAt(orders.place(order)));
-    }
-
     /** {@code earlierLeaf} is what {@link #leafFor} gave for this key earlier in the batch, or none. */
     void add(int side, long key, int order, int earlierLeaf) {
         int leaf = earlierLeaf;
