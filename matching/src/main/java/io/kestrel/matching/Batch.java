@@ -57,7 +57,7 @@ final class Batch {
     private final Leaves leaves;
     private final Branches branches;
     private final OrderIndex index;
-private final Owners owners;
+    private final Owners owners;
     private int size;
     private int searches;
 
@@ -70,7 +70,7 @@ private final Owners owners;
         leaves = queues.leaves;
         branches = queues.branches;
         this.index = index;
-this.owners = owners;
+        this.owners = owners;
         Arrays.setAll(items, at -> new Item());
     }
 
@@ -135,7 +135,7 @@ this.owners = owners;
         touchTargetLeaves();
         touchRestingLeaves();
         touchPiles();
-touchFrontLeaves();
+        touchFrontLeaves();
         touchMakers();
     }
 
@@ -161,66 +161,66 @@ touchFrontLeaves();
     }
 
     private void findTargets() {
- for (int at = 0; at < amending.size; at++) {
-Item item = items[amending.items[at]];
-item.target = index.first(item.targetBucket);
-}
-}
+        for (int at = 0; at < amending.size; at++) {
+            Item item = items[amending.items[at]];
+            item.target = index.first(item.targetBucket);
+        }
+    }
 
     private void touchTargets() {
-long sum = 0;
- for (int at = 0; at < amending.size; at++) {
-Item item = items[amending.items[at]];
-sum += orders.account(item.target);
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < amending.size; at++) {
+            Item item = items[amending.items[at]];
+            sum += orders.account(item.target);
+        }
+        touched = sum;
+    }
 
     private void passOverStrangers() {
-long sum = 0;
- for (int at = 0; at < amending.size; at++) {
-Item item = items[amending.items[at]];
-item.target = orders.selfOrNextInBucket(item.target, item.targetName);
-sum += orders.account(item.target);
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < amending.size; at++) {
+            Item item = items[amending.items[at]];
+            item.target = orders.selfOrNextInBucket(item.target, item.targetName);
+            sum += orders.account(item.target);
+        }
+        touched = sum;
+    }
 
     private void touchTargetLeaves() {
-long sum = 0;
- for (int at = 0; at < amending.size; at++) {
-Item item = items[amending.items[at]];
-sum += leaves.touch(Leaves.leafAt(orders.place(item.target)));
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < amending.size; at++) {
+            Item item = items[amending.items[at]];
+            sum += leaves.touch(Leaves.leafAt(orders.place(item.target)));
+        }
+        touched = sum;
+    }
 
     private void touchRestingLeaves() {
-long sum = 0;
- for (int at = 0; at < resting.size; at++) {
-Item item = items[resting.items[at]];
-sum += leaves.touch(-item.node) + index.first(item.bucket);
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < resting.size; at++) {
+            Item item = items[resting.items[at]];
+            sum += leaves.touch(-item.node) + index.first(item.bucket);
+        }
+        touched = sum;
+    }
 
     private void touchPiles() {
-long sum = 0;
- for (int at = 0; at < resting.size; at++) {
-Item item = items[resting.items[at]];
-sum += orders.account(owners.top(item.pile));
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < resting.size; at++) {
+            Item item = items[resting.items[at]];
+            sum += orders.account(owners.top(item.pile));
+        }
+        touched = sum;
+    }
 
     private void touchFrontLeaves() {
-long sum = 0;
- for (int at = 0; at < taking.size; at++) {
-Item item = items[taking.items[at]];
-sum += leaves.touch(-item.node);
-}
-touched = sum;
-}
+        long sum = 0;
+        for (int at = 0; at < taking.size; at++) {
+            Item item = items[taking.items[at]];
+            sum += leaves.touch(-item.node);
+        }
+        touched = sum;
+    }
 
     private void touchMakers() {
         long sum = 0;

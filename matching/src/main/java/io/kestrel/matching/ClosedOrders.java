@@ -1,7 +1,5 @@
 package io.kestrel.matching;
 
-
-
 /**
  * Orders that have left their queues but are still indexed. Releasing many at once lets their cache misses overlap. None
  * is left between entries of the log.

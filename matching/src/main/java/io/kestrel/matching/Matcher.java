@@ -12,8 +12,8 @@ final class Matcher {
     private final Queues queues;
     private final Orders orders;
     private final OrderIndex index;
-private final Owners owners;
-private final ClosedOrders closed;
+    private final Owners owners;
+    private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
     private final Outbox results;
     private final Result result = new Result();
@@ -23,9 +23,9 @@ private final ClosedOrders closed;
         this.index = index;
         this.results = results;
         orders = queues.orders;
-this.owners = owners;
-closed = new ClosedOrders(orders, index, owners);
- fillOrKill = new FillOrKill(memory, queues, owners);
+        this.owners = owners;
+        closed = new ClosedOrders(orders, index, owners);
+        fillOrKill = new FillOrKill(memory, queues, owners);
     }
 
     /** Applies a batch and empties it. */
@@ -36,7 +36,7 @@ closed = new ClosedOrders(orders, index, owners);
             apply(batch.item(at));
         }
         closed.release();
-index.grow();
+        index.grow();
         batch.clear();
     }
 
@@ -78,8 +78,8 @@ index.grow();
             queues.reduce(order, request.quantity);
             emit(Result.Kind.REDUCED, request.target, request.quantity);
         } else {
-emit(Result.Kind.CANCELLED, request.target, orders.quantity(order));
-close(order, item.targetBucket);
+            emit(Result.Kind.CANCELLED, request.target, orders.quantity(order));
+            close(order, item.targetBucket);
         }
         return true;
     }
@@ -93,8 +93,8 @@ close(order, item.targetBucket);
             order = next;
             next = orders.newer(order);
             if (orders.account(order) == item.request.account && orders.book(order) == item.book) {
-emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
-close(order);
+                emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
+                close(order);
             }
         }
     }
@@ -131,7 +131,7 @@ close(order);
             int order = orders.create(request.account, request.number, side, open);
             queues.add(side, Books.key(side, request.price), order, item.leaf());
             index.add(item.bucket, order);
-owners.add(item.pile, order);
+            owners.add(item.pile, order);
         } else if (open > 0) {
             emit(Result.Kind.CANCELLED, request.number, open);
         }

@@ -26,8 +26,8 @@ public final class MatchingMachine implements Machine {
     private final LongArray lastSequence = memory.array(1);
     private final Queues queues = new Queues(memory);
     private final OrderIndex index = new OrderIndex(memory, queues.orders);
-private final Owners owners = new Owners(memory, queues.orders);
- private final Batch batch = new Batch(queues, index, owners);
+    private final Owners owners = new Owners(memory, queues.orders);
+    private final Batch batch = new Batch(queues, index, owners);
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final int group;

@@ -25,8 +25,9 @@ final class OrderIndex {
     int bucket(long shortName) {
         int count = heads.length();
         int half = Integer.highestOneBit(count);
-        int bucket = (int) (shortName * 0x9E3779B97F4A7C15L >>> Integer.SIZE) & (2 * half - 1);
-        return bucket - (half & ~(bucket - count) >> 31);
+        int hash = (int) ((shortName * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+        int bucket = hash & (2 * half - 1);
+        return bucket - (half & (~(bucket - count) >> 31));
     }
 
     int first(int bucket) {

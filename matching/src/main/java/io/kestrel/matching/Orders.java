@@ -12,7 +12,7 @@ import io.kestrel.state.Pool;
 final class Orders {
     static final int NONE = Pool.NONE;
 
-// Ints. The first two together are the order's short name.
+    // Ints. The first two together are the order's short name.
     private static final int ACCOUNT = 0;
     private static final int REQUEST = 1;
 

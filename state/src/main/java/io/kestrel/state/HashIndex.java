@@ -94,7 +94,8 @@ public final class HashIndex {
      * results into a field, or the compiler drops the read.
      */
     public long touch(int hash) {
-        return buckets.get(home(hash));
+        int home = home(hash);
+        return buckets.get(home) + segments.get(home >>> SEGMENT_BITS);
     }
 
     public void add(int hash, int record) {

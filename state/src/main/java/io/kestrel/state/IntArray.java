@@ -1,7 +1,5 @@
 package io.kestrel.state;
 
-
-
 /** A growable array of ints, for the heads of lists. The digest does not see its writes. */
 public final class IntArray extends Region {
     public IntArray(Memory memory, int length) {
