@@ -1,0 +1,63 @@
+package io.kestrel.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's WebSocket client. Its JSON is written with single quotes. */
+final class JsonTrader implements WebSocket.Listener, AutoCloseable {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
+    private final StringBuilder partial = new StringBuilder();
+    private final WebSocket socket;
+
+    JsonTrader(HttpClient client, String url) {
+        socket = client.newWebSocketBuilder().buildAsync(URI.create(url), this).join();
+    }
+
+    JsonTrader send(String message) {
+        socket.sendText(message.replace('\'', '"'), true).join();
+        return this;
+    }
+
+    /** Takes the next message but heartbeats, which must have these fields. */
+    JsonNode expect(String fields) throws IOException, InterruptedException {
+        JsonNode message = JSON.readTree(requireNonNull(received.poll(1, TimeUnit.MINUTES), "no message came"));
+        for (var field : JSON.readTree(fields.replace('\'', '"')).properties()) {
+            assertThat((Object) message.get(field.getKey()))
+                    .as("%s of %s", field.getKey(), message)
+                    .isEqualTo(field.getValue());
+        }
+        return message;
+    }
+
+    @Override
+    public @Nullable CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
+        partial.append(text);
+        if (last) {
+            if (!partial.toString().startsWith("{\"type\":\"heartbeat\"")) {
+                received.add(partial.toString());
+            }
+            partial.setLength(0);
+        }
+        from.request(1);
+        return null;
+    }
+
+    @Override
+    public void close() {
+        socket.abort();
+    }
+}

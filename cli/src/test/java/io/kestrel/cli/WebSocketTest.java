@@ -1,0 +1,194 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.client.Trader;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.TimeInForce;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WebSocketTest {
+    private final HttpClient http = HttpClient.newHttpClient();
+    private AccessCluster venue;
+
+    @BeforeAll
+    void start(@TempDir Path dir) throws IOException {
+        venue = new AccessCluster(dir);
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        venue.close();
+    }
+
+    @Test
+    void tradesInSymbolsAndDecimals() throws Exception {
+        try (JsonTrader json = logOn(1, 1, "");
+                Trader other = venue.trader(2)) {
+            other.sell(AccessCluster.DECIMAL, 199, 5, TimeInForce.GTC).get();
+            json.send("{'type':'new','request':1,'symbol':'DEC/USD','side':'buy','price':'10','quantity':'2.5'}");
+            json.expect("{'type':'accepted','report':1,'request':1,'group':1}");
+            json.expect(
+                    "{'type':'fill','report':2,'fill_price':'9.95','quantity':'0.5','open':'2.0','average_price':'9.95','maker':false}");
+            json.send("{'type':'reduce','request':2,'symbol':'DEC/USD','target':1,'quantity':'.5'}");
+            json.expect("{'type':'accepted','request':2}");
+            json.expect("{'type':'reduced','request':1,'cause':2,'open':'1.5'}");
+            json.send("{'type':'get_orders','id':7}")
+                    .expect(
+                            "{'type':'orders','id':7,'more':false,'orders':[{'request':1,'symbol':'DEC/USD','side':'buy','price':'10.00','open':'1.5','filled':'0.5','average_price':'9.95'}]}");
+            assertThat(json.send("{'type':'get_instruments'}")
+                            .expect("{'type':'instruments'}")
+                            .at("/instruments/4/tick")
+                            .asText())
+                    .isEqualTo("0.05");
+            assertThat(json.send("{'type':'get_balances'}")
+                            .expect("{'type':'balances'}")
+                            .at("/balances/0/frozen")
+                            .asText())
+                    .isEqualTo("3000");
+            json.send("{'type':'cancel_all','request':3,'symbol':'DEC/USD'}").expect("{'type':'accepted'}");
+            json.expect("{'type':'cancelled','request':1,'quantity':'1.5','open':'0.0'}");
+            json.send("{'type':'get_order','request':1}").expect("{'type':'order','stage':'closed'}");
+        }
+    }
+
+    @Test
+    void aRefusedRequestUsesItsNumberSoThoseBehindItFollowOn() throws Exception {
+        try (JsonTrader json = logOn(3, 1, "")) {
+            json.send(order(1, "NONE", "1"))
+                    .send(order(2, "DEC/USD", "1.01"))
+                    .send(order(3, "I1", "1e3"))
+                    .send(order(4, "I1", "1"));
+            json.expect("{'type':'refused','request':1,'outcome':'unknown_instrument'}");
+            json.expect("{'type':'refused','request':2,'outcome':'invalid_price'}");
+            json.expect("{'type':'refused','request':3,'outcome':'invalid_price'}");
+            json.expect("{'type':'accepted','request':4}");
+        }
+    }
+
+    @Test
+    void resumesAndResendsOnAnotherGateway() throws Exception {
+        try (JsonTrader first = logOn(4, 1, "")) {
+            long streamId = first.send(order(1, "I1", "1"))
+                    .expect("{'report':1}")
+                    .get("stream_id")
+                    .asLong();
+            first.send(order(2, "I1", "2")).expect("{'report':2}");
+            try (JsonTrader second = logOn(4, 2, ",'last_report':1,'stream_id':" + streamId)) {
+                first.expect("{'type':'closed','cause':'superseded','retry':false}");
+                second.expect("{'type':'accepted','report':2,'request':2}");
+                second.send(order(2, "I1", "2")).expect("{'type':'resent','request':2,'outcome':'accepted'}");
+                second.send(order(2, "I1", "3")).expect("{'type':'misnumbered','outcome':'other_content'}");
+                second.send(order(9, "I1", "3"))
+                        .expect("{'type':'misnumbered','outcome':'skips_ahead','last_request':2}");
+            }
+        }
+        assertThat(venue.orders(4).orders()).hasSize(2);
+    }
+
+    @Test
+    void aMalformedMessageIsToldWhatIsWrong() throws Exception {
+        Map<String, String> faults = Map.of(
+                "{'type':'new'",
+                "not valid JSON",
+                "[1]",
+                "must be a JSON object",
+                "{'type':'dance'}",
+                "no type of message \"dance\"",
+                order(1, "I1", "1").replace("'price':'1'", "'price':1.5"),
+                "decimals as strings",
+                order(1, "I1", "1").replace("}", ",'tiff':'ioc'}"),
+                "no field [tiff]");
+        for (var fault : faults.entrySet()) {
+            try (JsonTrader json = logOn(5, 1, "")) {
+                assertThat(json.send(fault.getKey())
+                                .expect("{'type':'closed','cause':'malformed'}")
+                                .get("detail")
+                                .asText())
+                        .contains(fault.getValue());
+            }
+        }
+        assertThat(venue.orders(5).lastRequest()).isZero();
+    }
+
+    @Test
+    void onlyALiveTradeKeyLogsOn() throws Exception {
+        for (String key : List.of("guess", Keys.format(venue.cluster.adminKey()))) {
+            try (JsonTrader json = new JsonTrader(http, url(1))) {
+                json.send("{'type':'logon','key':'" + key + "'}").expect("{'type':'closed','cause':'not_allowed'}");
+            }
+        }
+        try (JsonTrader json = logOn(6, 1, ",'cancel_on_disconnect':true")) {
+            json.send(order(1, "I1", "1")).expect("{'type':'accepted'}");
+            venue.revoke(6);
+            json.expect("{'type':'closed','cause':'revoked_key','retry':false}");
+        }
+        venue.awaitNoOrders(6);
+    }
+
+    @Test
+    void theExampleTradesThroughALeadersAndAGatewaysDeath() throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "node --experimental-websocket -e WebSocket")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "needs Node.js 20.10");
+        ProcessBuilder example = new ProcessBuilder(
+                "node", "--experimental-websocket", "../examples/trade.mjs", "I2", "400", url(1), url(2));
+        example.environment().put("KESTREL_KEY", Keys.format(venue.cluster.tradeKey(7)));
+        String leader = venue.processes.leaderOf("oms-1");
+        Process node = example.redirectErrorStream(true).start();
+        List<String> lines = new ArrayList<>();
+        try (BufferedReader output = node.inputReader()) {
+            for (String line = output.readLine(); line != null; line = output.readLine()) {
+                lines.add(line);
+                if (line.contains("\"report\":20,")) {
+                    venue.cluster.process(leader).kill();
+                } else if (line.contains("\"report\":60,")) {
+                    venue.cluster.process("gateway-1").kill();
+                }
+            }
+            assertThat(node.waitFor()).as("%s", lines).isZero();
+        } finally {
+            node.destroy();
+            venue.cluster.up();
+        }
+        assertThat(lines)
+                .contains("logged on at " + url(2))
+                .filteredOn(line -> line.contains("\"accepted\""))
+                .hasSize(400);
+        assertThat(venue.orders(7).orders()).hasSize(400);
+    }
+
+    private JsonTrader logOn(int account, int gateway, String moreFields) throws Exception {
+        JsonTrader json = new JsonTrader(http, url(gateway));
+        json.send("{'type':'logon','heartbeat_ms':60000,'key':'" + Keys.format(venue.cluster.tradeKey(account)) + "'"
+                + moreFields + "}");
+        json.expect("{'type':'logged_on','account':" + account + "}");
+        return json;
+    }
+
+    private String url(int gateway) {
+        return "ws://127.0.0.1:"
+                + venue.cluster.config().node("gateway-" + gateway).ports().webSocket();
+    }
+
+    private static String order(int request, String symbol, String price) {
+        return "{'type':'new','request':" + request + ",'symbol':'" + symbol + "','side':'buy','price':'" + price
+                + "','quantity':'1'}";
+    }
+}
