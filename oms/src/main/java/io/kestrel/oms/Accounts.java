@@ -27,8 +27,8 @@ final class Accounts {
     private static final int FLAGS = 6;
     static final int CASH_HOLDING = 7;
     static final int WINDOW = 8;
-    static final int OLDEST_ORDER = 9;
-    static final int NEWEST_ORDER = 10;
+    static final int OLDEST_PAGE = 9;
+    static final int NEWEST_PAGE = 10;
     static final int OPEN_ORDERS = 11;
     static final int NEWEST_HOLDING = 12;
     static final int ID = 13;

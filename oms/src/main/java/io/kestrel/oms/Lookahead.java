@@ -9,30 +9,46 @@ import io.kestrel.state.Pool;
 /**
  * Pulls into the cache what the next few dozen messages will need. One request follows about ten pointers into gigabytes,
  * and a miss takes some 200 ns alone but under 10 ns among many. So each step is taken for all the messages in one tight
- * loop. It only reads, and what it finds is thrown away, so it cannot change an outcome.
+ * loop, with no branch on what it reads. It only reads, and its findings are thrown away, so it cannot change an outcome.
  */
 final class Lookahead {
     /** The most messages at a time. */
-    static final int MESSAGES = 64;
+    static final int MESSAGES = 128;
 
-    /** A fill concerns two orders. */
-    private static final int CAPACITY = 2 * MESSAGES;
+    /** What to read next, each with the request that it is for. A fill concerns two. */
+    private static final class Worklist {
+        final int[] keys = new int[2 * MESSAGES + 1];
+        final long[] requests = new long[keys.length];
+        int size;
+
+        void add(int key, long request) {
+            addIf(true, key, request);
+        }
+
+        void addIf(boolean wanted, int key, long request) {
+            keys[size] = key;
+            requests[size] = request;
+            size += wanted ? 1 : 0;
+        }
+    }
 
     private final Accounts accounts;
     private final Holdings holdings;
     private final OpenOrders orders;
+    private final OrderPages pages;
     private final ResendWindows windows;
 
-    // The requests that the messages concern.
-    private final int[] slots = new int[CAPACITY];
-    private final long[] numbers = new long[CAPACITY];
-    private int requestCount;
+    /** Account numbers, and then their slots. */
+    private final Worklist owners = new Worklist();
 
-    // The orders that they will add or look up, and the holdings other than cash that they will look up.
-    private final int[] orderKeys = new int[CAPACITY];
-    private int orderCount;
-    private final int[] holdingKeys = new int[CAPACITY];
-    private int holdingCount;
+    private final Worklist entering = new Worklist();
+    private final Worklist cashUsers = new Worklist();
+    /** Hashes, and then the pages and orders that they lead to. */
+    private final Worklist wantedOrders = new Worklist();
+
+    private final Worklist emptyingPages = new Worklist();
+    /** Hashes, and then holdings. */
+    private final Worklist wantedHoldings = new Worklist();
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
     private long touched;
@@ -41,135 +57,157 @@ final class Lookahead {
         accounts = state.accounts;
         holdings = state.holdings;
         orders = state.orders;
+        pages = state.pages;
         windows = state.windows;
     }
 
     void beforeRequests(Submission[] items, int count) {
         for (int at = 0; at < count; at++) {
-            Request request = items[at].request;
-            int slot = accounts.slot(request.account);
-            slots[at] = slot;
-            numbers[at] = request.number;
-            orderKeys[orderCount] = OpenOrders.hash(slot, request.number);
-            orderCount += request.price != 0 ? 1 : 0;
-            holdingKeys[holdingCount] = Holdings.hash(slot, request.instrument);
-            holdingCount += request.price != 0 && !request.buy ? 1 : 0;
+            owners.add(items[at].request.account, items[at].request.number);
         }
-        requestCount = count;
-        finish(touchAccounts() + touchIndexes() + touchWindows() + touchCash() + touchNewestOrders() + touchHoldings());
+        long sum = touchAccounts();
+        for (int at = 0; at < count; at++) {
+            Request request = items[at].request;
+            int slot = owners.keys[at];
+            boolean enters = request.price != 0;
+            entering.addIf(enters, slot, request.number);
+            cashUsers.addIf(request.buy, slot, 0);
+            wantedHoldings.addIf(enters != request.buy, Holdings.hash(slot, request.instrument), 0);
+        }
+        sum += touchWindows() + touchIndex(holdings.index(), wantedHoldings) + touchCash() + touchNewestPages();
+        finish(sum + touchIndex(pages.index(), wantedOrders) + touchHoldings());
     }
 
     /** {@code entries} are of {@link SentRequests}. */
     void beforeAnswers(SentRequests sent, int[] entries, int count) {
         for (int at = 0; at < count; at++) {
-            slots[at] = accounts.slot(sent.account(entries[at]));
-            numbers[at] = sent.number(entries[at]);
+            owners.add(sent.account(entries[at]), sent.number(entries[at]));
         }
-        requestCount = count;
         finish(touchAccounts() + touchWindows());
     }
 
     void beforeResults(Result[] results, int count) {
         for (int at = 0; at < count; at++) {
             Result result = results[at];
-            int slot = expectOrder(result.account, result.request);
+            owners.add(result.account, result.request);
             if (result.kind == Result.Kind.FILL) {
-                int makerSlot = expectOrder(result.makerAccount, result.makerRequest);
-                holdingKeys[holdingCount++] = Holdings.hash(result.takerBuys ? slot : makerSlot, result.instrument);
+                owners.add(result.makerAccount, result.makerRequest);
+                int buyer = accounts.slot(result.takerBuys ? result.account : result.makerAccount);
+                wantedHoldings.addIf(buyer != Pool.NONE, Holdings.hash(buyer, result.instrument), 0);
+                cashUsers.add(accounts.slot(result.takerBuys ? result.makerAccount : result.account), 0);
             }
         }
-        finish(touchAccounts() + touchIndexes() + touchOrders() + touchHoldings() + touchCash() + touchOrdersLinks());
-    }
-
-    private int expectOrder(int account, long request) {
-        int slot = accounts.slot(account);
-        if (slot != Pool.NONE) {
-            slots[requestCount++] = slot;
-            orderKeys[orderCount++] = OpenOrders.hash(slot, request);
+        long sum = touchAccounts();
+        for (int at = 0; at < owners.size; at++) {
+            int slot = owners.keys[at];
+            wantedOrders.addIf(slot != Pool.NONE, OrderPages.hash(slot, owners.requests[at]), owners.requests[at]);
         }
-        return slot;
+        sum += touchIndex(pages.index(), wantedOrders) + touchIndex(holdings.index(), wantedHoldings);
+        finish(sum + touchCash() + touchOrders() + touchHoldings() + touchFundsAndNeighbours());
     }
 
     private void finish(long sum) {
         touched = sum;
-        requestCount = orderCount = holdingCount = 0;
+        owners.size = entering.size = cashUsers.size = wantedOrders.size = emptyingPages.size = wantedHoldings.size = 0;
     }
 
     private long touchAccounts() {
+        int[] keys = owners.keys;
+        int size = owners.size;
+        for (int at = 0; at < size; at++) {
+            keys[at] = accounts.slot(keys[at]);
+        }
         long sum = 0;
-        for (int at = 0; at < requestCount; at++) {
-            sum += accounts.get(slots[at], Accounts.SESSION);
+        for (int at = 0; at < size; at++) {
+            sum += accounts.get(keys[at], Accounts.SESSION);
         }
         return sum;
     }
 
-    private long touchIndexes() {
+    private static long touchIndex(HashIndex index, Worklist hashes) {
         long sum = 0;
-        for (int at = 0; at < orderCount; at++) {
-            sum += orders.index().touch(orderKeys[at]);
-        }
-        for (int at = 0; at < holdingCount; at++) {
-            sum += holdings.index().touch(holdingKeys[at]);
+        for (int at = 0; at < hashes.size; at++) {
+            sum += index.touch(hashes.keys[at]);
         }
         return sum;
     }
 
     private long touchWindows() {
         long sum = 0;
-        for (int at = 0; at < requestCount; at++) {
-            sum += windows.answer(slots[at], numbers[at]);
+        for (int at = 0; at < owners.size; at++) {
+            sum += windows.answer(owners.keys[at], owners.requests[at]);
         }
         return sum;
     }
 
     private long touchCash() {
         long sum = 0;
-        for (int at = 0; at < requestCount; at++) {
-            sum += holdings.available(holdings.cash(slots[at]));
+        for (int at = 0; at < cashUsers.size; at++) {
+            sum += holdings.available(holdings.cash(cashUsers.keys[at]));
         }
         return sum;
     }
 
-    private long touchNewestOrders() {
+    /** Also lists the hashes of the pages that will be new. */
+    private long touchNewestPages() {
         long sum = 0;
-        for (int at = 0; at < requestCount; at++) {
-            sum += orders.open(orders.newest(slots[at]));
+        for (int at = 0; at < entering.size; at++) {
+            sum += pages.ordinal(pages.newest(entering.keys[at]));
+        }
+        for (int at = 0; at < entering.size; at++) {
+            int slot = entering.keys[at];
+            long request = entering.requests[at];
+            wantedOrders.addIf(
+                    pages.ordinal(pages.newest(slot)) != OrderPages.ordinalOf(request),
+                    OrderPages.hash(slot, request),
+                    0);
         }
         return sum;
     }
 
     private long touchHoldings() {
-        resolve(holdings.index(), holdingKeys, holdingCount);
+        resolve(holdings.index(), wantedHoldings);
         long sum = 0;
-        for (int at = 0; at < holdingCount; at++) {
-            sum += holdings.available(holdingKeys[at]);
+        for (int at = 0; at < wantedHoldings.size; at++) {
+            sum += holdings.available(wantedHoldings.keys[at]);
         }
         return sum;
     }
 
     private long touchOrders() {
-        resolve(orders.index(), orderKeys, orderCount);
+        resolve(pages.index(), wantedOrders);
+        int[] keys = wantedOrders.keys;
+        int size = wantedOrders.size;
         long sum = 0;
-        for (int at = 0; at < orderCount; at++) {
-            sum += orders.open(orderKeys[at]);
+        for (int at = 0; at < size; at++) {
+            sum += pages.ordinal(keys[at]);
+        }
+        for (int at = 0; at < size; at++) {
+            emptyingPages.addIf(pages.count(keys[at]) == 1, keys[at], 0);
+            keys[at] = pages.order(keys[at], wantedOrders.requests[at]);
+        }
+        for (int at = 0; at < size; at++) {
+            sum += orders.open(keys[at]);
         }
         return sum;
     }
 
-    private long touchOrdersLinks() {
+    private long touchFundsAndNeighbours() {
         long sum = 0;
-        for (int at = 0; at < orderCount; at++) {
-            int order = orderKeys[at];
-            sum += orders.open(orders.older(order)) + orders.open(orders.newer(order));
-            sum += holdings.available(orders.holding(order));
+        for (int at = 0; at < wantedOrders.size; at++) {
+            sum += holdings.available(orders.holding(wantedOrders.keys[at]));
+        }
+        for (int at = 0; at < emptyingPages.size; at++) {
+            int page = emptyingPages.keys[at];
+            sum += pages.ordinal(pages.older(page)) + pages.ordinal(pages.newer(page));
         }
         return sum;
     }
 
-    /** Turns each hash into its likely record. Probing branches unpredictably, so it is kept out of the loops that miss. */
-    private static void resolve(HashIndex index, int[] keys, int count) {
-        for (int at = 0; at < count; at++) {
-            keys[at] = index.firstRecord(keys[at]);
+    /** Turns each hash into its likely record. */
+    private static void resolve(HashIndex index, Worklist hashes) {
+        for (int at = 0; at < hashes.size; at++) {
+            hashes.keys[at] = index.firstRecord(hashes.keys[at]);
         }
     }
 }

@@ -64,7 +64,7 @@ final class MatchingLink {
     void cancelOrders(int slot) {
         cancelAll.account = state.accounts.getInt(slot, Accounts.ID);
         IntHashSet instruments = new IntHashSet();
-        for (int order = state.orders.oldest(slot); order != Pool.NONE; order = state.orders.newer(order)) {
+        for (int order = state.orders.firstAfter(slot, 0); order != Pool.NONE; order = state.orders.next(order)) {
             cancelAll.instrument = state.orders.instrument(order);
             if (instruments.add(cancelAll.instrument)) {
                 send(cancelAll);

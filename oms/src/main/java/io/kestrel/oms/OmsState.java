@@ -12,7 +12,8 @@ final class OmsState {
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);
     final Holdings holdings = new Holdings(memory, accounts);
-    final OpenOrders orders = new OpenOrders(memory, accounts);
+    final OrderPages pages = new OrderPages(memory, accounts);
+    final OpenOrders orders = new OpenOrders(memory, accounts, pages);
     final ResendWindows windows = new ResendWindows(memory, accounts);
     final SentRequests sent = new SentRequests(memory);
     final Revocations revocations = new Revocations(memory);

@@ -159,7 +159,7 @@ final class Queries {
         int slot = state.accounts.slot(get.account());
         List<Order> page = new ArrayList<>();
         int order = state.orders.firstAfter(slot, get.afterRequest());
-        for (; order != Pool.NONE && page.size() < PAGE_ITEMS; order = state.orders.newer(order)) {
+        for (; order != Pool.NONE && page.size() < PAGE_ITEMS; order = state.orders.next(order)) {
             page.add(describe(order));
         }
         return new OmsReply.OpenOrders(
