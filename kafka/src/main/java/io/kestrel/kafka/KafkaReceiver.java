@@ -80,7 +80,8 @@ final class KafkaReceiver implements Receiver {
         }
         try {
             writer.publish(session);
-        } catch (KafkaException | KestrelException e) {
+        } catch (KafkaException | KestrelException | IllegalStateException e) {
+            // The last is how a producer reports its own confusion. A new one is safe, as after any other doubt.
             if (!session.isPublishing()) {
                 Thread.sleep(SESSION_GAP_MS);
             }

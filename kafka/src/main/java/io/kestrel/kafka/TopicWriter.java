@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * stale node stops at the proof. For one thread.
  */
 final class TopicWriter implements AutoCloseable {
+    private static final long COMPLETION_NS = 20_000_000;
+    private static final long ASK_AGAIN_NS = 200_000;
+
     private final Brokers brokers;
     private final String stream;
     private final TopicPartition partition;
@@ -122,7 +127,28 @@ final class TopicWriter implements AutoCloseable {
             session.onCommitted(blocks, tail, endOffset);
             // The commit's marker takes one offset.
             nextOffset = endOffset + 1;
-            TimeUnit.MICROSECONDS.sleep(Long.getLong("kestrel.pause", 0));
+            long pauseUs = Long.getLong("kestrel.pause", 0);
+            if (pauseUs < 0) {
+                awaitCompletion();
+            }
+            TimeUnit.MICROSECONDS.sleep(pauseUs);
+        }
+    }
+
+    /**
+     * A commit returns before the coordinator has finished with it, and a broker that gets the next transaction's
+     * records too early sits on them for 20 ms by default. Asking is quicker.
+     */
+    private void awaitCompletion() {
+        String id = brokers.settings().name(stream);
+        long deadlineNs = System.nanoTime() + COMPLETION_NS;
+        while (System.nanoTime() - deadlineNs < 0
+                && Brokers.await(brokers.admin()
+                                        .describeTransactions(List.of(id))
+                                        .description(id))
+                                .state()
+                        == TransactionState.PREPARE_COMMIT) {
+            LockSupport.parkNanos(ASK_AGAIN_NS);
         }
     }
 
@@ -147,6 +173,11 @@ final class TopicWriter implements AutoCloseable {
             List<Header> headers = ++sent == count ? List.of(EpochHeader.of(epoch)) : null;
             last = producer.send(new ProducerRecord<>(partition.topic(), 0, timeMs, null, value, headers));
             first = first == null ? last : first;
+            if (last.isDone()) {
+                // A send that timed out waiting for metadata fails only its future, and each later one would wait
+                // again.
+                Brokers.await(last);
+            }
         }
 
         /**
