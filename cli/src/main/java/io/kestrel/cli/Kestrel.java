@@ -80,6 +80,7 @@ public final class Kestrel {
             VerifyCommand.class,
             SimulateCommand.class,
             BenchBookCommand.class,
+            BenchLogCommand.class,
             CommandLine.HelpCommand.class);
 
     private Kestrel() {}

@@ -106,7 +106,7 @@ public final class Node implements Link.Listener {
         return replica;
     }
 
-    private static Settings settings(ClusterConfig config, String name) {
+    public static Settings settings(ClusterConfig config, String name) {
         String group = config.node(name).group();
         Tuning tuning = config.tuning();
         return new Settings(
