@@ -25,7 +25,8 @@ final class CatchUp {
     /** Only a scan that has run this long gets another beside it. */
     private static final long LONG_SCAN_NS = 250_000_000;
 
-    private static final long GAP_NS = 2_000_000;
+    /** However quickly scans end, reconnects gather for this long before the next. */
+    private static final long GAP_NS = 20_000_000;
 
     private final Platform platform;
     private final ReportFeed feed;

@@ -19,6 +19,7 @@ final class Delivery {
 
     private boolean live;
     private boolean closed;
+    private boolean queueIsLong;
     private long sentReport;
     /** While behind: the next report lies after this ID. */
     private long cursorId;
@@ -127,7 +128,13 @@ final class Delivery {
     }
 
     private boolean offer(ReportReader report) {
-        if (port.queuedBytes() > sessions.queueLimitBytes()) {
+        long queued = port.queuedBytes();
+        if (queued > Sessions.LEAST_QUEUED_BYTES && !queueIsLong) {
+            queueIsLong = true;
+            sessions.countLongQueues(1);
+            watchLongQueue();
+        }
+        if (queueIsLong && queued > sessions.queueLimitBytes()) {
             live = false;
             cursorId = report.id() - 1;
             whenDrained(this::catchUp);
@@ -136,6 +143,15 @@ final class Delivery {
         sentReport++;
         port.sendReport(report.id(), report.bytes());
         return true;
+    }
+
+    private void watchLongQueue() {
+        if (closed || port.queuedBytes() <= Sessions.LEAST_QUEUED_BYTES) {
+            queueIsLong = false;
+            sessions.countLongQueues(-1);
+        } else {
+            sessions.timers().at(sessions.platform.nanoTime() + LAST_LOOK_NS, this::watchLongQueue);
+        }
     }
 
     private void catchUp() {

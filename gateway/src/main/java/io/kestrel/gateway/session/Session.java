@@ -116,7 +116,7 @@ public final class Session {
             return;
         }
         closed = true;
-        sessions.resize(-1);
+
         sessions.placement.forget(this);
         if (lane != null) {
             lane.close();

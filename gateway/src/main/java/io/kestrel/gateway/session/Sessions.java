@@ -12,8 +12,10 @@ import java.util.stream.Collectors;
 
 /** The trading sessions of one loop, whatever their wire format, and its links to order management. */
 public final class Sessions {
-    private static final long QUEUED_BYTES = 256L << 20;
-    private static final long LEAST_QUEUED_BYTES = 32 << 10;
+    /** Any trader may leave this much unread. Those who leave more share {@link #SHARED_QUEUED_BYTES}. */
+    static final long LEAST_QUEUED_BYTES = 32 << 10;
+
+    private static final long SHARED_QUEUED_BYTES = 64 << 20;
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 
     final Platform platform;
@@ -21,8 +23,7 @@ public final class Sessions {
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
-    private int count;
-    private long queueLimitBytes = MOST_QUEUED_BYTES;
+    private int longQueues;
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
@@ -34,7 +35,7 @@ public final class Sessions {
 
     /** Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. */
     public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port) {
-        resize(1);
+
         Session session = new Session(this, identity, logon, port);
         // Later, so that a port is never called before it knows its session.
         timers.at(platform.nanoTime(), session::start);
@@ -43,10 +44,6 @@ public final class Sessions {
 
     public Timers timers() {
         return timers;
-    }
-
-    public int count() {
-        return count;
     }
 
     /** How many times the reports streams have been searched for missed reports. */
@@ -73,11 +70,10 @@ public final class Sessions {
 
     /** One trader's share of the memory for unread reports. */
     long queueLimitBytes() {
-        return queueLimitBytes;
+        return Math.max(LEAST_QUEUED_BYTES, Math.min(MOST_QUEUED_BYTES, SHARED_QUEUED_BYTES / (longQueues + 1)));
     }
 
-    void resize(int change) {
-        count += change;
-        queueLimitBytes = Math.max(LEAST_QUEUED_BYTES, Math.min(MOST_QUEUED_BYTES, QUEUED_BYTES / (count + 1)));
+    void countLongQueues(int change) {
+        longQueues += change;
     }
 }

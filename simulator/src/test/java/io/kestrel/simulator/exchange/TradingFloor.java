@@ -1,0 +1,245 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderLoop;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.client.TraderSession;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Tuning;
+import io.kestrel.gateway.Gateway;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated exchange with many accounts, a gateway whose counters a test can read, and a host for its traders. */
+final class TradingFloor {
+    static final Address WATCHED = new Address("watched", 1);
+    static final Address OTHER = new Address("gateway-1", 1);
+    static final int FIRST_ACCOUNT = 101;
+    static final int ACCOUNTS = 1_000;
+
+    final World world = new World(7);
+    final Exchange exchange;
+    final Host gatewayHost;
+    final Host desk;
+
+    private @Nullable Gateway gateway;
+    private @Nullable Platform platform;
+    private @Nullable TraderLoop loop;
+
+    /** Odd accounts are in the first group, and with two groups even ones are in the second. */
+    TradingFloor(int omsGroups, long reportRetentionBytes) {
+        Tuning tuning = new Tuning(100, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, 1L << 30, reportRetentionBytes);
+        Shape shape = new Shape(3, omsGroups, 1, 1, tuning);
+        exchange = new Exchange(world, shape);
+        ClusterConfig usual = shape.config("simulated");
+        List<NodeConfig> nodes = new ArrayList<>(usual.nodes());
+        nodes.add(new NodeConfig("watched", NodeConfig.GATEWAY, WATCHED, Path.of("watched")));
+        ClusterConfig config = new ClusterConfig(usual.id(), 1, Shape.INSTRUMENTS, Shape.ACCOUNTS, "", tuning, nodes);
+        gatewayHost = world.addHost(
+                "watched",
+                (started, disk, scratchpad) ->
+                        gateway = new Gateway(started, config, "watched", Keys.of(Scope.NODE, "watched")));
+        desk = world.addHost("desk", (started, disk, scratchpad) -> {
+            platform = started;
+            TraderLoop sessions = new TraderLoop(started);
+            loop = sessions;
+            started.add(sessions::poll);
+        });
+        exchange.open();
+        for (int group = 1; group <= omsGroups; group++) {
+            AccountRange range = new AccountRange(FIRST_ACCOUNT + group - 1, FIRST_ACCOUNT + ACCOUNTS - 1, omsGroups);
+            List<OmsChange.Movement> funds = IntStream.rangeClosed(range.first(), range.last())
+                    .filter(range::contains)
+                    .boxed()
+                    .flatMap(account -> Stream.of(
+                            new OmsChange.Movement(account, 0, 1L << 40), new OmsChange.Movement(account, 1, 1L << 30)))
+                    .toList();
+            change(group, new OmsChange.AddAccounts(range));
+            change(group, new OmsChange.Transfer("floor", funds));
+        }
+    }
+
+    TradingFloor() {
+        this(1, 1L << 30);
+    }
+
+    long scans() {
+        return requireNonNull(gateway).sessions().scans();
+    }
+
+    void change(int omsGroup, OmsChange change) {
+        exchange.operator().change(omsGroup, change);
+        await("the change is made", exchange.operator()::isIdle);
+    }
+
+    List<OmsReply.Order> orders(int account) {
+        List<OmsReply.Order> orders = new ArrayList<>();
+        exchange.operator()
+                .callOms(
+                        1,
+                        new OmsCall.GetOpenOrders(account, 0),
+                        OmsReply.OpenOrders.class,
+                        page -> orders.addAll(page.orders()));
+        await("the orders are read", exchange.operator()::isIdle);
+        return orders;
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        exchange.await(what, condition);
+    }
+
+    Seat logOn(int account, Address... gateways) {
+        return logOn(account, TraderOptions.DEFAULT, gateways);
+    }
+
+    Seat logOn(int account, TraderOptions options, Address... gateways) {
+        Seat seat = open(account, options, gateways);
+        await("account " + account + " is logged on", seat.session::isLoggedOn);
+        return seat;
+    }
+
+    Seat open(int account, TraderOptions options, Address... gateways) {
+        return new Seat(listener ->
+                requireNonNull(loop).open(List.of(gateways), Keys.of(Scope.TRADE, "" + account), options, listener));
+    }
+
+    /** Connects to the watched gateway without a client. */
+    Raw connect(Key key) {
+        Raw raw = new Raw();
+        requireNonNull(platform).network().connect(WATCHED, key, raw);
+        await("the link is open", () -> raw.link != null);
+        return raw;
+    }
+
+    /** A client's session, and all that it has heard. */
+    static final class Seat implements TraderListener {
+        final TraderSession session;
+        final List<Report.Kind> reports = new ArrayList<>();
+        final List<Outcome> answers = new ArrayList<>();
+        final List<String> disconnects = new ArrayList<>();
+        final List<TraderMessage.Snapshot> snapshots = new ArrayList<>();
+        long lostAfter = -1;
+        long lastSequence;
+
+        @Nullable
+        CloseCause end;
+
+        @SuppressWarnings("NullAway") // Callbacks come later.
+        private Seat(Function<TraderListener, TraderSession> open) {
+            session = open.apply(this);
+        }
+
+        void order(int count, boolean buy, TimeInForce tif) {
+            for (int i = 0; i < count; i++) {
+                assertThat(session.send(request(buy, tif))).isPositive();
+            }
+        }
+
+        @Override
+        public void onReport(Report report) {
+            reports.add(report.kind);
+        }
+
+        @Override
+        public void onAnswer(Report answer) {
+            answers.add(answer.outcome);
+            lastSequence = answer.sequence;
+        }
+
+        @Override
+        public void onReportsLost(long afterReport) {
+            lostAfter = afterReport;
+        }
+
+        @Override
+        public void onSnapshot(TraderMessage.Snapshot part) {
+            snapshots.add(part);
+        }
+
+        @Override
+        public void onDisconnected(String cause) {
+            disconnects.add(cause);
+        }
+
+        @Override
+        public void onEnded(CloseCause cause, String detail) {
+            end = cause;
+        }
+    }
+
+    /** A bare link, and all that has come on it. */
+    static final class Raw implements Link.Listener {
+        final List<TraderMessage> messages = new ArrayList<>();
+        final List<Long> reportNumbers = new ArrayList<>();
+        private @Nullable Link link;
+
+        Link link() {
+            return requireNonNull(link);
+        }
+
+        void send(TraderMessage message) {
+            link().send(TraderMessage.CODEC.encode(message));
+        }
+
+        @Override
+        public void onOpen(Link opened) {
+            link = opened;
+        }
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame) {
+            Reader in = new Reader().wrap(frame);
+            if (in.u8() != TraderMessage.REPORTS) {
+                messages.add(TraderMessage.CODEC.decode(frame));
+                return;
+            }
+            in.varint();
+            for (Reader report = new Reader(); in.nextMessage(report); ) {
+                reportNumbers.add(new Report().read(report).number);
+            }
+        }
+
+        @Override
+        public void onClose(Link from, String cause) {}
+    }
+
+    /** One lot of instrument 1 at a price where buys and sells meet. */
+    static Request request(boolean buy, TimeInForce tif) {
+        Request request = new Request();
+        request.instrument = 1;
+        request.buy = buy;
+        request.tif = tif;
+        request.price = 100;
+        request.quantity = 1;
+        return request;
+    }
+}
