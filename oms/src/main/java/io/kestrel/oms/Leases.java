@@ -3,7 +3,6 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
-import java.util.function.LongConsumer;
 
 /** Notices the death of a gateway that has held cancel-on-disconnect sessions. There are few, so they are a list. */
 final class Leases {
@@ -17,16 +16,24 @@ final class Leases {
     private static final int CLOCK_MS = 1;
     private static final int COUNT = 2;
 
+    /** Ends a dead gateway's sessions, a bounded share at a time. */
+    interface Expiry {
+        /** Goes on after an account's slot. Returns the last slot that it dealt with, or zero when all are done. */
+        int endSessions(long gateway, int afterSlot);
+    }
+
     private final LongArray fields;
     private final LongArray gateways;
     private final LongArray deadlinesMs;
-    private final LongConsumer onExpiry;
+    private final LongArray expiredThroughSlots;
+    private final Expiry expiry;
 
-    Leases(Memory memory, LongConsumer onExpiry) {
+    Leases(Memory memory, Expiry expiry) {
         fields = memory.array(3);
         gateways = memory.array(0);
         deadlinesMs = memory.array(0);
-        this.onExpiry = onExpiry;
+        expiredThroughSlots = memory.array(0);
+        this.expiry = expiry;
     }
 
     int count() {
@@ -38,6 +45,7 @@ final class Leases {
             int count = (int) fields.add(COUNT, 1);
             gateways.grow(count);
             deadlinesMs.grow(count);
+            expiredThroughSlots.grow(count);
             gateways.set(count - 1, gateway);
         }
         renew(gateway);
@@ -47,24 +55,28 @@ final class Leases {
         int at = indexOf(gateway);
         if (at < count()) {
             deadlinesMs.set(at, fields.get(CLOCK_MS) + Submission.LEASE_MS);
+            expiredThroughSlots.set(at, 0);
         }
     }
 
     void onTime(long timeMs) {
         long stepMs = Math.min(timeMs - fields.get(LOG_TIME_MS), MAX_STEP_MS);
         fields.set(LOG_TIME_MS, timeMs);
-        if (stepMs <= 0) {
-            return;
-        }
-        long clockMs = fields.add(CLOCK_MS, stepMs);
+        long clockMs = fields.add(CLOCK_MS, Math.max(stepMs, 0));
         for (int at = count() - 1; at >= 0; at--) {
             if (deadlinesMs.get(at) <= clockMs) {
-                long gateway = gateways.get(at);
-                int last = (int) fields.add(COUNT, -1);
-                gateways.set(at, gateways.get(last));
-                deadlinesMs.set(at, deadlinesMs.get(last));
-                onExpiry.accept(gateway);
+                expire(at);
             }
+        }
+    }
+
+    private void expire(int at) {
+        expiredThroughSlots.set(at, expiry.endSessions(gateways.get(at), (int) expiredThroughSlots.get(at)));
+        if (expiredThroughSlots.get(at) == 0) {
+            int last = (int) fields.add(COUNT, -1);
+            gateways.set(at, gateways.get(last));
+            deadlinesMs.set(at, deadlinesMs.get(last));
+            expiredThroughSlots.set(at, expiredThroughSlots.get(last));
         }
     }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes requests to the matching groups' orders streams, and answers them when their receipts come back. */
 final class MatchingLink {
+    /** Beyond this many, asking every book is cheaper than reading an account's orders for their instruments. */
+    private static final int FEW_ORDERS = 5_000;
+
     private final int omsGroup;
     private final OmsState state;
     private final Outboxes outboxes;
@@ -63,10 +66,23 @@ final class MatchingLink {
      */
     void cancelOrders(int slot) {
         cancelAll.account = state.accounts.getInt(slot, Accounts.ID);
+        if (state.accounts.getInt(slot, Accounts.OPEN_ORDERS) > Math.max(FEW_ORDERS, state.venue.instrumentCount())) {
+            cancelOnEveryInstrument();
+            return;
+        }
         IntHashSet instruments = new IntHashSet();
         for (int order = state.orders.firstAfter(slot, 0); order != Pool.NONE; order = state.orders.next(order)) {
             cancelAll.instrument = state.orders.instrument(order);
             if (instruments.add(cancelAll.instrument)) {
+                send(cancelAll);
+            }
+        }
+    }
+
+    private void cancelOnEveryInstrument() {
+        for (int instrument = 1; instrument <= state.venue.highestInstrument(); instrument++) {
+            if (state.venue.matchingGroup(instrument) != 0) {
+                cancelAll.instrument = instrument;
                 send(cancelAll);
             }
         }

@@ -93,6 +93,8 @@ public final class OmsMachine implements Machine {
         if (stream.startsWith(RESULTS)) {
             return settlement.onResults(matchingGroup(stream, RESULTS), block);
         }
+        // The receipts for one share of a dead gateway's cancels start the next.
+        leases.onTime(timeMs);
         matching.onReceipts(matchingGroup(stream, RECEIPTS), block);
         return true;
     }

@@ -8,6 +8,9 @@ import io.kestrel.protocol.Submission;
 
 /** Logins, which fence each other, and the ends of sessions. An account has at most one live session. */
 final class Sessions {
+    /** About how many accounts and orders one entry of the log goes through for a dead gateway. */
+    static final int EXPIRY_WORK = 50_000;
+
     private final Accounts accounts;
     private final ResendWindows windows;
     private final Revocations revocations;
@@ -100,13 +103,17 @@ final class Sessions {
         }
     }
 
-    private void onGatewayLost(long gateway) {
-        for (int slot = 1; slot <= accounts.lastSlot(); slot++) {
+    private int onGatewayLost(long gateway, int afterSlot) {
+        int slot = afterSlot;
+        for (long work = 0; slot < accounts.lastSlot() && work < EXPIRY_WORK; work++) {
+            slot++;
             if (accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT)
                     && accounts.detail(slot, Accounts.GATEWAY) == gateway) {
+                work += accounts.getInt(slot, Accounts.OPEN_ORDERS);
                 expel(slot, Outcome.GATEWAY_LOST);
             }
         }
+        return slot < accounts.lastSlot() ? slot : 0;
     }
 
     private void expel(int slot, Outcome cause) {

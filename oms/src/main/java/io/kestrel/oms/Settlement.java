@@ -8,6 +8,7 @@ import io.kestrel.protocol.Trade;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
 
 /**
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
@@ -68,11 +69,14 @@ final class Settlement {
     }
 
     private long lastSequence(Block block) {
-        boolean any = false;
-        for (messages.wrap(block.messages()); messages.remaining() > 0; ) {
-            any = messages.nextMessage(message);
+        DirectBuffer bytes = block.messages();
+        int last = -1;
+        for (int at = 0; at < bytes.capacity(); at += 1 + (bytes.getByte(at) & 0xFF)) {
+            last = at;
         }
-        return any ? decode(next[0]).sequence : 0;
+        return last >= 0 && messages.wrap(bytes, last, bytes.capacity() - last).nextMessage(message)
+                ? decode(next[0]).sequence
+                : 0;
     }
 
     /** What does not decode becomes a result for account 0, which no group has. */

@@ -143,6 +143,30 @@ class SessionsTest {
         assertThat(oms.machine.openOrders()).isEqualTo(2);
     }
 
+    @Test
+    void aDeadGatewaysLargeAccountsAreCancelledAShareAtATime() {
+        for (int account : List.of(1, 2)) {
+            oms.apply(new OmsChange.Transfer(
+                    "cash " + account, List.of(new OmsChange.Movement(account, 0, Sessions.EXPIRY_WORK))));
+            oms.submit(batch -> {
+                Submission.login(batch, account, ANN, 1, GATEWAY, CANCEL_ON_DISCONNECT);
+                for (int number = 1; number <= Sessions.EXPIRY_WORK; number++) {
+                    Submission.request(batch, 1, buy(account, number, 1, 1));
+                }
+            });
+        }
+        exchange.drain();
+        oms.reports();
+
+        tickFor(Submission.LEASE_MS);
+        assertThat(oms.reports()).map(Report::toString).containsExactly("session_ended account=1 outcome=gateway_lost");
+        exchange.drain();
+        exchange.drain();
+
+        assertThat(oms.machine.openOrders()).isZero();
+        assertThat(oms.machine.needsTicks()).isFalse();
+    }
+
     private void restAnOrderOnEachMatchingGroup() {
         oms.apply(new OmsChange.Transfer("cash", List.of(new OmsChange.Movement(1, 0, 100))));
         login(ANN + 1, CANCEL_ON_DISCONNECT);
