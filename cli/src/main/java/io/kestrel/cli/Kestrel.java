@@ -73,6 +73,7 @@ public final class Kestrel {
             // Load and checks
             DemoCommand.class,
             BenchCommand.class,
+            BenchAccessCommand.class,
             TapeCommand.class,
             LoadCommand.class,
             PlayerCommand.class,

@@ -1,0 +1,77 @@
+package io.kestrel.lab.access;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.function.IntConsumer;
+
+/** A text protocol on a bare socket, so that the time is the gateway's and not a client library's. */
+abstract class SocketWire implements Wire {
+    private static final int LOGON_MS = 30_000;
+
+    protected final DataInputStream in;
+
+    private final Socket socket;
+
+    SocketWire(String host, int port) throws IOException {
+        socket = new Socket(host, port);
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(LOGON_MS);
+        in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
+    }
+
+    /** Reads one message, and returns the order that it accepts, or zero. */
+    abstract int readAcceptance() throws IOException;
+
+    /** Reads until the socket fails. The orders that are then unanswered fail the run. */
+    final Wire listen(IntConsumer accepted) {
+        Thread reader = new Thread(() -> {
+            try {
+                while (true) {
+                    int order = readAcceptance();
+                    if (order > 0) {
+                        accepted.accept(order);
+                    }
+                }
+            } catch (IOException e) {
+                if (!socket.isClosed()) {
+                    System.err.println("a connection failed: " + e);
+                }
+            }
+        });
+        reader.setDaemon(true);
+        reader.start();
+        return this;
+    }
+
+    final void write(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    /** The text between the two marks, or empty. */
+    static String between(String text, String start, char end) {
+        int at = text.indexOf(start);
+        return at < 0 ? "" : text.substring(at + start.length(), text.indexOf(end, at + start.length()));
+    }
+
+    final String readThrough(String end) throws IOException {
+        StringBuilder text = new StringBuilder();
+        while (text.indexOf(end, text.length() - end.length()) < 0) {
+            text.append((char) in.readUnsignedByte());
+        }
+        return text.toString();
+    }
+
+    final String read(int bytes) throws IOException {
+        byte[] text = new byte[bytes];
+        in.readFully(text);
+        return new String(text, StandardCharsets.ISO_8859_1);
+    }
+
+    @Override
+    public final void close() throws IOException {
+        socket.close();
+    }
+}
