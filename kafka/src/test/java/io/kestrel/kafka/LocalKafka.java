@@ -91,6 +91,7 @@ public final class LocalKafka implements AutoCloseable {
                         java.toString(),
                         "-Xmx1g",
                         "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=warn",
+                        "-Dorg.slf4j.simpleLogger.log.state.change.logger=info",
                         BrokerMain.class.getName(),
                         settingsFile(broker).toString())
                 .redirectErrorStream(true)
