@@ -8,6 +8,7 @@ import io.kestrel.lab.tape.Tape;
 import io.kestrel.operations.Cluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +59,8 @@ final class LoadCommand extends ClusterCommand implements Load.Observer {
                 recordFolder != null,
                 inOrder,
                 Share.parse(share, Optional.ofNullable(startAt)),
-                threads);
+                threads,
+                Duration.ZERO);
         Tape requests = tape.read();
         if (recordFolder != null) {
             RunRecord.prepare(recordFolder);

@@ -70,7 +70,7 @@ class LoadTest {
         try (ScratchCluster scratch = new ScratchCluster(parent, layout().replicas(1))) {
             Cluster cluster = scratch.cluster();
             cluster.up();
-            Load.Options recording = new Load.Options(Funding.AMPLE, true, true, Share.WHOLE, 0);
+            Load.Options recording = new Load.Options(Funding.AMPLE, true, true, Share.WHOLE, 0, Duration.ZERO);
             Tape tooWide = Generator.generate(new Workload(Workload.Mix.BURST, 100, 1, 0, 4, 21, false, 1));
             assertThatThrownBy(() -> Load.play(cluster, tooWide, recording, QUIET))
                     .hasMessageContaining("names account 21");
@@ -98,7 +98,10 @@ class LoadTest {
             placeAndCancel.add(0, order);
             long openBefore = cluster.venue().holderOf(1).venue().openOrders();
             Load.Played shifted = Load.play(
-                    cluster, placeAndCancel, new Load.Options(Funding.AMPLE, false, false, Share.WHOLE, 0), QUIET);
+                    cluster,
+                    placeAndCancel,
+                    new Load.Options(Funding.AMPLE, false, false, Share.WHOLE, 0, Duration.ZERO),
+                    QUIET);
             Table.Cursor first = shifted.record().answers().cursor();
             assertThat(first.next()).isTrue();
             assertThat(first.row[AnswerRow.REQUEST]).isEqualTo(index.requests(1) + 1L);

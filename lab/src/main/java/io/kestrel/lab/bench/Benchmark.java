@@ -35,7 +35,8 @@ public record Benchmark(Workload workload, int warmUpSeconds, List<Fault> faults
 
     /** The exchange's 300,000 requests a second, or less if the machine lacks the cores or the memory for so long a run. */
     public static int rateFor(Host host, int seconds) {
-        long byCores = host.cores() >= FULL_CORES ? FULL_RATE : host.cores() * 5_000L;
+        // On few cores, most of them go to compiling a dozen processes' code.
+        long byCores = host.cores() >= FULL_CORES ? FULL_RATE : 500L * host.cores() * host.cores();
         long byMemory =
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST / Math.max(1, seconds) / 1_000 * 1_000;
         return (int) Math.max(1_000, Math.min(byCores, byMemory));
@@ -54,8 +55,10 @@ public record Benchmark(Workload workload, int warmUpSeconds, List<Fault> faults
             }
         }
         log.accept(String.format(Locale.ROOT, "Generating %,d requests", workload.requests()));
+        Duration warmUp = Duration.ofSeconds(warmUpSeconds);
         return new Trial(scratch, Generator.generate(workload), log)
-                .script(Fault.script(faults, Duration.ofSeconds(warmUpSeconds)));
+                .warmUp(warmUp)
+                .script(Fault.script(faults, warmUp));
     }
 
     public Figures figures(Trial.Findings findings) {

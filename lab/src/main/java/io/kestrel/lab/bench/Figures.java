@@ -69,16 +69,16 @@ public final class Figures {
         lines.add(format(
                 "All right: %,d requests, %,d results, %,d trades",
                 record.count(Stage.ANSWER), record.count(Stage.BUS), record.count(Stage.TRADE)));
-        lines.add(format("%-30s%10s%10s%10s%10s", "Wait from when due, ms", "p50", "p99", "p99.9", "worst"));
+        lines.add(format("%-32s%10s%10s%10s%10s", "Wait from when due, ms", "p50", "p99", "p99.9", "worst"));
         waits.forEach((stage, wait) -> lines.add(row(requireNonNull(STAGE_NAMES.get(stage)), wait)));
-        lines.add(row("generator's lag, warm-up too", findings.played().lag()));
+        lines.add(row("of which, the generator's lag", findings.played().lag()));
         if (!disruptions.isEmpty()) {
-            lines.add(format("%-30s%13s%13s%14s", "Fault, ms", "bus silence", "worst wait", "normal after"));
+            lines.add(format("%-32s%13s%13s%14s", "Fault, ms", "bus silence", "worst wait", "normal after"));
         }
         for (int i = 0; i < disruptions.size(); i++) {
             Disruption cost = disruptions.get(i);
             lines.add(format(
-                    "  %-28s%13.1f%13.1f%14s",
+                    "  %-30s%13.1f%13.1f%14s",
                     findings.faults().get(i).what(),
                     cost.busSilenceUs() / 1e3,
                     cost.worstWaitUs() / 1e3,
@@ -133,7 +133,7 @@ public final class Figures {
 
     private static String row(String name, Waits wait) {
         return format(
-                "  %-28s%10.2f%10.2f%10.2f%10.2f",
+                "  %-30s%10.2f%10.2f%10.2f%10.2f",
                 name, wait.p50Us() / 1e3, wait.p99Us() / 1e3, wait.p999Us() / 1e3, wait.maxUs() / 1e3);
     }
 

@@ -45,6 +45,7 @@ public final class Trial {
     private Set<Outcome> allowed = Set.of();
     private Script script = scene -> {};
     private int threads;
+    private Duration warmUp = Duration.ZERO;
     private @Nullable Path recordFolder;
 
     /**
@@ -90,6 +91,12 @@ public final class Trial {
         return this;
     }
 
+    /** See {@link Load.Options}. */
+    public Trial warmUp(Duration length) {
+        warmUp = length;
+        return this;
+    }
+
     /** Writes the record, and the tape as {@code tape.csv}, before checking them. */
     public Trial saveIn(@Nullable Path folder) {
         if (folder != null) {
@@ -112,7 +119,7 @@ public final class Trial {
     }
 
     private Findings runAndCheck() throws IOException {
-        Load.Options options = new Load.Options(funding, true, false, Share.WHOLE, threads);
+        Load.Options options = new Load.Options(funding, true, false, Share.WHOLE, threads, warmUp);
         log.accept("Starting " + cluster.config().nodes().size() + " processes in " + scratch.folder() + " ("
                 + Files.getFileStore(scratch.folder()).type() + ")");
         Waiting.forResult(scratch.inBackground("up", cluster::up));
@@ -171,6 +178,13 @@ public final class Trial {
             scriptEnd = scratch.inBackground("script", () -> script.run(started));
             cpu = new CpuMeter(cluster, players);
             cpu.sample(0);
+        }
+
+        @Override
+        public void onWarning(String warning) {
+            if (!scratch.isClosing()) {
+                log.accept("Note: " + warning);
+            }
         }
 
         @Override

@@ -65,7 +65,7 @@ final class Lane implements DutyCycle {
     private int nextRow;
     private long wakeNs;
     private boolean holdsTurn;
-    private String lastFailure = "";
+    private boolean complained;
 
     Lane(int index, Tape tape, boolean inOrder, Scoreboard scoreboard, EventLoop loop, Cluster cluster) {
         this.index = index;
@@ -117,7 +117,9 @@ final class Lane implements DutyCycle {
             if (!sendNext()) {
                 return false;
             }
-            lagUs.recordValue(nowUs - dueUs);
+            if (dueUs >= scoreboard.warmUpUs()) {
+                lagUs.recordValue(nowUs - dueUs);
+            }
         }
         return false;
     }
@@ -201,9 +203,9 @@ final class Lane implements DutyCycle {
         @Override
         public void onDisconnected(String cause) {
             scoreboard.count(index, Counter.DISCONNECTS);
-            if (lastFailure.isEmpty()) {
-                lastFailure = cause;
-                System.err.println("the first connection of lane " + index + " to fail: " + cause);
+            if (!complained) {
+                complained = true;
+                System.err.println("a connection failed: " + cause);
             }
         }
 

@@ -35,8 +35,9 @@ public final class Load {
      * How to play.
      *
      * @param threads sending threads in all; zero to suit the tape's rate and the machine
+     * @param warmUp the start of the tape, which is left out of the lag
      */
-    public record Options(Funding funding, boolean record, boolean inOrder, Share share, int threads) {
+    public record Options(Funding funding, boolean record, boolean inOrder, Share share, int threads, Duration warmUp) {
         public Options {
             if (inOrder && share.of() > 1) {
                 throw new IllegalArgumentException("--in-order cannot be played in shares");
@@ -54,6 +55,11 @@ public final class Load {
 
         /** Once a second. What it throws ends the load. */
         void onProgress(Progress progress);
+
+        /** Trouble that does not end the load. This may come on any thread. */
+        default void onWarning(String warning) {
+            System.err.println("kestrel: " + warning);
+        }
     }
 
     /**
@@ -102,7 +108,7 @@ public final class Load {
         boolean recording = options.record() && share.isFirst();
         try (Players players = new Players(tape, index, accounts, options)) {
             Progress progress;
-            try (Recorder recorder = new Recorder(cluster, players.scoreboard(), record)) {
+            try (Recorder recorder = new Recorder(cluster, players.scoreboard(), record, observer::onWarning)) {
                 Load load = new Load(cluster, options, observer, players, recorder);
                 if (recording) {
                     recorder.start();
@@ -115,6 +121,7 @@ public final class Load {
                 load.drain(recording);
                 progress = load.progress();
             }
+            players.complaint().lines().forEach(observer::onWarning);
             Waits lag = players.finish(record.answers());
             if (recording) {
                 office.readBalances(holdings, record.balances());
@@ -141,7 +148,7 @@ public final class Load {
                     + " ms before this share was ready; nothing was sent");
         }
         long startNs = System.nanoTime() + lead.toNanos();
-        scoreboard.start(startNs);
+        scoreboard.start(startNs, TimeUnit.MICROSECONDS.convert(options.warmUp()));
         Threads.sleep(lead);
         observer.onStarted(startNs, players.handles());
         long requests = players.requests();

@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every published stream from its first ID into a record, as a registered consumer, so that nothing is trimmed unseen. */
@@ -39,6 +40,7 @@ final class Recorder implements AutoCloseable {
     private static final Duration RETIRE = Duration.ofSeconds(5);
 
     private final Bus bus;
+    private final Consumer<String> warnings;
     private final Scoreboard clock;
     private final Map<String, Feed> feeds = new TreeMap<>();
     private final List<Thread> threads = new ArrayList<>();
@@ -47,7 +49,8 @@ final class Recorder implements AutoCloseable {
     private final ExitHook hook = new ExitHook(this::retire);
     private volatile boolean running = true;
 
-    Recorder(Cluster cluster, Scoreboard clock, RunRecord record) {
+    Recorder(Cluster cluster, Scoreboard clock, RunRecord record, Consumer<String> warnings) {
+        this.warnings = warnings;
         this.bus = cluster.bus();
         this.clock = clock;
         for (int group = 1; group <= cluster.config().groups("matching"); group++) {
@@ -126,8 +129,8 @@ final class Recorder implements AutoCloseable {
             try {
                 bus.call(new BusCall.Retire(stream, CONSUMER), RETIRE);
             } catch (KestrelException e) {
-                System.err.println("kestrel: the consumer " + CONSUMER + " holds the trim of " + stream
-                        + " until it is retired: " + e.getMessage());
+                warnings.accept("the consumer " + CONSUMER + " holds the trim of " + stream + " until it is retired: "
+                        + e.getMessage());
             }
         }
     }

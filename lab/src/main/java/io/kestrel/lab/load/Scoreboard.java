@@ -24,6 +24,7 @@ final class Scoreboard {
     private static final int STARTED = 0;
     private static final int START_NS = 8;
     private static final int TURN = 16;
+    private static final int WARM_UP_US = 24;
 
     private final UnsafeBuffer memory;
     private final int lanes;
@@ -36,7 +37,8 @@ final class Scoreboard {
     }
 
     /** On Linux, {@link System#nanoTime} is one clock for all processes. */
-    void start(long startNs) {
+    void start(long startNs, long warmUpUs) {
+        memory.putLong(WARM_UP_US, warmUpUs);
         memory.putLong(START_NS, startNs);
         memory.putLongVolatile(STARTED, 1);
     }
@@ -47,6 +49,10 @@ final class Scoreboard {
 
     long startNs() {
         return memory.getLong(START_NS);
+    }
+
+    long warmUpUs() {
+        return memory.getLong(WARM_UP_US);
     }
 
     /** When playing in order: how many runs of one account's requests have been wholly answered. */
