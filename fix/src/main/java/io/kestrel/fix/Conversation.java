@@ -23,6 +23,12 @@ import quickfix.field.TestReqID;
 
 /** A FIX session between the loading of its notebook and the end of its connection. */
 final class Conversation extends ApplicationAdapter {
+    /**
+     * The messages of this many reports may leave before they are saved. A successor turns as many into messages again
+     * before it answers the logon, which gives them the same sequence numbers.
+     */
+    static final int REPORTS_AHEAD = 256;
+
     private static final String PROBE = "confirm-";
     private static final long PROBE_NS = 1_000_000_000;
     private static final int PROBE_MESSAGES = 2_048;
@@ -77,8 +83,20 @@ final class Conversation extends ApplicationAdapter {
     }
 
     void onReport(Report report, long streamId) {
-        send(executions.apply(report));
+        Message message = executions.apply(report);
+        if (report.number <= store.savedReport() + REPORTS_AHEAD) {
+            outbox.sendAhead(() -> send(message));
+        } else {
+            send(message);
+        }
         store.cover(new ReportCursor(report.number, streamId));
+    }
+
+    /** No report that has not been handed over lies at or before this ID, so a successor need not search there. */
+    void onStreamId(long streamId) {
+        if (chores.isEmpty()) {
+            store.cover(new ReportCursor(store.reports().lastReport(), streamId));
+        }
     }
 
     void onReportsLost() {

@@ -42,6 +42,9 @@ final class FixConnection extends TextConnection<String> {
     private final long token;
     private String logon = "";
     private @Nullable Conversation conversation;
+    /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
+    private long replayThrough;
+
     private boolean open;
 
     FixConnection(TextServer server, Channel channel, Worker setUp) {
@@ -86,6 +89,7 @@ final class FixConnection extends TextConnection<String> {
         refreshListings(() -> notebook.load(writersLastRequest -> {
             var loaded =
                     new Conversation(notebook, session().account(), session().listings(), loggedOn, writersLastRequest);
+            replayThrough = Math.min(loggedOn.lastReport(), loaded.store.savedReport() + Conversation.REPORTS_AHEAD);
             setUp.call(
                     () -> new Engine(logon, token, loaded.store, loaded, loaded.outbox),
                     engine -> resume(loaded, engine));
@@ -100,7 +104,9 @@ final class FixConnection extends TextConnection<String> {
         loaded.start(engine, server.loop().nanoTime());
         conversation = loaded;
         session().sendReportsAfter(loaded.store.reports());
-        answerLogon();
+        if (loaded.store.savedReport() >= replayThrough) {
+            answerLogon();
+        }
     }
 
     private void answerLogon() {
@@ -119,6 +125,7 @@ final class FixConnection extends TextConnection<String> {
 
     private void tick() {
         if (!isClosed()) {
+            conversation().onStreamId(session().streamId());
             conversation().engine().tick();
             serveSoon();
             server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
@@ -162,6 +169,9 @@ final class FixConnection extends TextConnection<String> {
     @Override
     public void sendReport(long streamId, Reader bytes) {
         conversation().onReport(report.read(bytes), streamId);
+        if (!open && report.number == replayThrough) {
+            answerLogon();
+        }
         serveSoon();
     }
 
@@ -171,6 +181,12 @@ final class FixConnection extends TextConnection<String> {
             conversation().onSnapshot(part);
         } else {
             conversation().onReportsLost();
+            if (!open) {
+                // The replay cannot finish, so every sequence number that it might have used is passed over.
+                SessionStore store = conversation().store;
+                store.setNextSenderMsgSeqNum(store.getNextSenderMsgSeqNum() + Conversation.REPORTS_AHEAD);
+                answerLogon();
+            }
         }
         serveSoon();
     }

@@ -16,6 +16,7 @@ final class Outbox implements Responder {
     private final ArrayDeque<Held<Request>> requests = new ArrayDeque<>();
     private long heldBytes;
     private boolean disconnected;
+    private boolean ahead;
 
     Outbox(Notebook notebook) {
         this.notebook = notebook;
@@ -25,9 +26,16 @@ final class Outbox implements Responder {
         requests.add(new Held<>(notebook.nextSave(), request));
     }
 
+    /** What {@code sender} sends waits only for the messages before it, because a successor would send it too. */
+    void sendAhead(Runnable sender) {
+        ahead = true;
+        sender.run();
+        ahead = false;
+    }
+
     @Override
     public boolean send(String message) {
-        messages.add(new Held<>(notebook.nextSave(), message));
+        messages.add(new Held<>(ahead ? 0 : notebook.nextSave(), message));
         heldBytes += message.length();
         return true;
     }
