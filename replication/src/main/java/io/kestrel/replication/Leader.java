@@ -249,7 +249,8 @@ final class Leader implements Role {
         followers.keySet().retainAll(members.stream().map(Member::name).toList());
         for (Member member : members) {
             if (!member.name().equals(replica.name())) {
-                followers.computeIfAbsent(member.name(), name -> new Progress(replica, name, log.lastIndex()));
+                // Only the election vouches for a member that has not yet answered, so adding one buys no time.
+                followers.computeIfAbsent(member.name(), name -> new Progress(replica, name, log.lastIndex(), startNs));
             }
         }
         return noteCheck(append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members))));

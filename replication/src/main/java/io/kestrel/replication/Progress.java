@@ -30,13 +30,13 @@ final class Progress {
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
 
-    Progress(Replica replica, String name, long sentIndex) {
+    Progress(Replica replica, String name, long sentIndex, long heardNs) {
         this.replica = replica;
         this.log = replica.log;
         this.name = name;
         this.sentIndex = sentIndex;
         this.windowStart = sentIndex;
-        this.heardNs = replica.platform.nanoTime();
+        this.heardNs = heardNs;
     }
 
     /** Whether its silence or its answers say anything about this leader's majority. */
