@@ -74,6 +74,10 @@ public sealed interface PeerMessage {
     @Tag(12)
     record Digest(long index, long digest) implements PeerMessage {}
 
+    /** Tests an idle link, which could otherwise swallow digests and votes without anyone noticing. */
+    @Tag(13)
+    record Ping(boolean isReply) implements PeerMessage {}
+
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}
 }

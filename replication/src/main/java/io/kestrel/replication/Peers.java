@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's links to the other members. All stay open, so that an election costs no connecting. */
 final class Peers {
+    private static final long IDLE_NS = 500_000_000;
+
     private final Replica replica;
     private final Key key;
     private final Writer out = new Writer();
@@ -117,6 +119,7 @@ final class Peers {
 
         Peer(Member member) {
             this.member = member;
+            this.askedNs = replica.platform.nanoTime();
             this.dialer = new Dialer(replica.platform, member.address(), key, this);
         }
 
@@ -125,6 +128,8 @@ final class Peers {
             if (waiting && dialer.link() != null && nowNs - askedNs > replica.settings.stuckDiskNs()) {
                 waiting = false;
                 dialer.redial();
+            } else if (!waiting && dialer.link() != null && nowNs - askedNs > IDLE_NS) {
+                ask(member.name(), new PeerMessage.Ping(false));
             }
         }
 

@@ -258,6 +258,10 @@ public final class Replica {
             }
         } else if (message instanceof PeerMessage.Digest digest) {
             agreement.record(from, digest.index(), digest.digest());
+        } else if (message instanceof PeerMessage.Ping ping) {
+            if (!ping.isReply()) {
+                peers.reply(link, new PeerMessage.Ping(true));
+            }
         } else if (message instanceof PeerMessage.TakeOver takeOver) {
             if (takeOver.term() == term() && role instanceof Follower && canCampaign(platform.nanoTime())) {
                 campaign(true);
