@@ -16,7 +16,6 @@ public enum Situation {
     FOREIGN_DISK_REFUSED("the data folder belongs to"),
     SNAPSHOT_TRANSFER("installed a snapshot"),
     LEADER_WITHOUT_MAJORITY("it cannot hear a majority"),
-    STUCK_LEADER("because its disk is stuck"),
     FAILED_SYNC("has a sync fail"),
     FULL_DISK("No space left"),
     CANCEL_ONLY("is refused: cancel_only"),
@@ -26,6 +25,7 @@ public enum Situation {
     TRIMMED_RANGE_REFUSAL,
     REFILL_FROM_DISK,
     REFILL_FROM_PEER,
+    STUCK_DISK_NOTICED,
     MEMBER_REMOVED;
 
     private final @Nullable String logged;
@@ -58,6 +58,9 @@ public enum Situation {
         exchange.onSample(status -> {
             if (status.members().size() < exchange.shape().replicas()) {
                 reached.add(MEMBER_REMOVED);
+            }
+            if (status.waitingFor().contains("stuck")) {
+                reached.add(STUCK_DISK_NOTICED);
             }
             for (NodeStatus.Output output : status.outputs()) {
                 if (status.role().equals("leader") && output.publishedId() > 0 && output.diskReads() > 0) {

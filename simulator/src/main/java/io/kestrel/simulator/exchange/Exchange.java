@@ -37,6 +37,7 @@ public final class Exchange {
     /** Simulated time for anything that a healthy exchange is asked to do. */
     private static final long PATIENCE_NS = 20 * World.SECONDS;
 
+    private static final long RESUME_WITHIN_NS = 5 * World.SECONDS;
     private static final long POLL_NS = 10 * World.MILLIS;
     private static final long RICH = 1_000_000_000;
 
@@ -159,6 +160,17 @@ public final class Exchange {
                 1 + world.random().nextInt(100));
     }
 
+    /** Starts a query, which must see every report that had been sent to a gateway by now. */
+    public void query() {
+        int oms = 1 + world.random().nextInt(shape.omsGroups());
+        long sentId = wiretap.stream(Streams.reports(oms)).lastId();
+        operator.callOms(oms, new OmsCall.GetVenue(), OmsReply.Venue.class, venue -> {
+            if (venue.lastReportId() < sentId) {
+                throw new Violation(Rule.FRESH_QUERIES, "after report " + sentId + " was sent, a query saw " + venue);
+            }
+        });
+    }
+
     /** A freshly formatted disk of the same node in another cluster. */
     public SimDisk.Backup diskOfAnotherCluster(Replica replica) {
         Host stranger = new World(0).addHost(replica.name(), (platform, disk, scratchpad) -> {});
@@ -184,6 +196,17 @@ public final class Exchange {
         });
     }
 
+    /** Waits for leaders, and then gives their streams the promised time to flow. */
+    public void awaitOutput() {
+        await("every group has a leader", () -> leaders().size() == groups.size());
+        await(
+                "every stream flows",
+                RESUME_WITHIN_NS,
+                () -> leaders().stream()
+                        .flatMap(status -> status.outputs().stream())
+                        .allMatch(output -> output.stuck().isEmpty()));
+    }
+
     public Replica awaitLeader(Group group) {
         await(group.name() + " has a leader", () -> group.leader().isPresent());
         return group.leader().orElseThrow();
@@ -191,7 +214,11 @@ public final class Exchange {
 
     /** Runs until the condition holds, and fails with every node's status if it does not in good time. */
     public void await(String what, BooleanSupplier condition) {
-        for (long endNs = world.nowNs() + PATIENCE_NS; !condition.getAsBoolean(); world.runFor(POLL_NS)) {
+        await(what, PATIENCE_NS, condition);
+    }
+
+    private void await(String what, long limitNs, BooleanSupplier condition) {
+        for (long endNs = world.nowNs() + limitNs; !condition.getAsBoolean(); world.runFor(POLL_NS)) {
             if (world.nowNs() >= endNs) {
                 replicas.forEach(replica -> world.trace()
                         .event(
@@ -224,13 +251,17 @@ public final class Exchange {
         new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
     }
 
+    private List<NodeStatus> leaders() {
+        return groups.values().stream()
+                .flatMap(group -> group.leader().flatMap(Replica::status).stream())
+                .toList();
+    }
+
     private boolean isDrained() {
         if (!groups.values().stream().allMatch(Group::isLevel)) {
             return false;
         }
-        List<NodeStatus> leaders = groups.values().stream()
-                .map(group -> group.leader().flatMap(Replica::status).orElseThrow())
-                .toList();
+        List<NodeStatus> leaders = leaders();
         List<NodeStatus.Input> inputs =
                 leaders.stream().flatMap(status -> status.inputs().stream()).toList();
         return leaders.stream()

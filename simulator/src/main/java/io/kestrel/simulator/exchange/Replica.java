@@ -1,5 +1,7 @@
 package io.kestrel.simulator.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.node.Node;
@@ -8,9 +10,11 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
+import io.kestrel.stream.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a group: a production {@link Node} on a host of its own. */
@@ -19,12 +23,14 @@ public final class Replica {
     private final Member member;
     private final Host host;
     private @Nullable Node node;
+    private boolean tampered;
 
     Replica(World world, ClusterConfig config, NodeConfig self) {
         group = self.group();
         member = new Member(self.name(), self.address());
         host = world.addHost(self.name(), (platform, disk, witness) -> {
             node = null;
+            tampered = false;
             node = new Node(platform, config, self.name(), Keys.of(Scope.NODE, self.name()), disk, witness);
         });
         format(config, host);
@@ -58,6 +64,16 @@ public final class Replica {
     /** Whether the node runs and may vote. */
     public boolean isAdmitted() {
         return status().isPresent() && !hasRole("recovering");
+    }
+
+    /** Changes the machine's state outside the log, as bad memory or a bug would. */
+    public void tamper(Consumer<Machine> change) {
+        change.accept(requireNonNull(node).machine());
+        tampered = true;
+    }
+
+    boolean isTampered() {
+        return tampered;
     }
 
     @Override

@@ -60,7 +60,7 @@ final class ReplicaWatch {
 
     void sample() {
         for (Replica replica : replicas.values()) {
-            replica.status().ifPresent(status -> {
+            replica.status().filter(status -> !replica.isTampered()).ifPresent(status -> {
                 listeners.forEach(listener -> listener.accept(status));
                 requireSameDigest(replica, status);
                 status.outputs().forEach(output -> check(replica, output));

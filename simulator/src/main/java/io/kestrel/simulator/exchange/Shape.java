@@ -22,32 +22,32 @@ public record Shape(int replicas, int omsGroups, int matchingGroups, int busGrou
 
     /** One group of each kind, with files so small that a few hundred orders roll, snapshot and trim them. */
     public static Shape of(int replicas) {
+        return of(replicas, AMPLE_BYTES);
+    }
+
+    public static Shape of(int replicas, long streamBudgetBytes) {
         return new Shape(
                 replicas,
                 1,
                 1,
                 1,
-                new Tuning(ELECTION_TIMEOUT_MS, 8 << 10, 8 << 10, 512, 1 << 10, 100, AMPLE_BYTES, AMPLE_BYTES));
+                new Tuning(ELECTION_TIMEOUT_MS, 8 << 10, 8 << 10, 512, 1 << 10, 100, streamBudgetBytes, 16 << 10));
     }
 
     public static Shape draw(World world) {
         int segmentBytes = 512 << world.random().nextInt(3);
         Tuning tuning = new Tuning(
                 ELECTION_TIMEOUT_MS,
-                8 << (10 + world.random().nextInt(2)),
+                2 << (10 + world.random().nextInt(4)),
                 world.spread(1 << 10, 64 << 10),
                 segmentBytes,
                 (long) segmentBytes << world.random().nextInt(1, 4),
                 world.spread(10, 1_000),
-                world.chance(0.2) ? world.spread(6L * segmentBytes, 16L * segmentBytes) : AMPLE_BYTES,
-                world.chance(0.2) ? world.spread(4L * segmentBytes, 16L * segmentBytes) : AMPLE_BYTES);
+                world.chance(0.25) ? world.spread(3L * segmentBytes, 12L * segmentBytes) : AMPLE_BYTES,
+                world.chance(0.25) ? world.spread(segmentBytes, 8L * segmentBytes) : AMPLE_BYTES);
         boolean wide = world.chance(0.15);
         return new Shape(
                 world.chance(0.25) ? 5 : 3, groups(world, wide), groups(world, wide), groups(world, wide), tuning);
-    }
-
-    public Shape withTuning(Tuning other) {
-        return new Shape(replicas, omsGroups, matchingGroups, busGroups, other);
     }
 
     /** The streams that the bus carries. */

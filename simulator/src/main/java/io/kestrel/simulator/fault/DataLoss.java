@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.replication.ForeignDataException;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.exchange.Group;
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +26,7 @@ final class DataLoss {
     private final World world;
     private final Targets targets;
     private final Episodes episodes;
+    private final NetworkFaults network;
     private final int mostSuspects;
     private final Map<Replica, SimDisk.Backup> backups = new HashMap<>();
     /** Those that stay suspect until they are readmitted. */
@@ -30,11 +34,12 @@ final class DataLoss {
     /** Those whose damage may go unnoticed, and that stay suspect until their disk is replaced. */
     private final Set<Replica> rotten = new HashSet<>();
 
-    DataLoss(Exchange exchange, Targets targets, Episodes episodes, int fewestMembers) {
+    DataLoss(Exchange exchange, Targets targets, Episodes episodes, NetworkFaults network, int fewestMembers) {
         this.exchange = exchange;
         this.world = exchange.world();
         this.targets = targets;
         this.episodes = episodes;
+        this.network = network;
         this.mostSuspects = (fewestMembers - 1) / 2;
         exchange.replicas().forEach(this::backUp);
     }
@@ -44,7 +49,7 @@ final class DataLoss {
     }
 
     void rollBack() {
-        victim().ifPresent(replica -> swap(replica, requireNonNull(backups.get(replica)), "an older copy of its disk"));
+        victim().ifPresent(this::rollBack);
         targets.group().replicas().forEach(this::backUp);
     }
 
@@ -92,12 +97,43 @@ final class DataLoss {
         });
     }
 
+    /**
+     * Too unlikely to be left to chance: a node helps to replace a cut-off leader, forgets that it did, and returns to
+     * that leader before it has noticed anything.
+     */
+    void forgetASuccessor() {
+        Group group = targets.group();
+        group.leader().ifPresent(leader -> {
+            Replica forgetful = world.pick(group.others(leader));
+            List<Host> old = List.of(leader.host());
+            backUp(forgetful);
+            network.cut(old, group.hosts());
+            network.cut(group.hosts(), old);
+            episodes.unlessOver(world.random().nextLong(100, 280) * World.MILLIS, () -> {
+                if (mayLoseData(forgetful)) {
+                    rollBack(forgetful);
+                    network.cut(group.others(leader).stream().map(Replica::host).toList(), List.of(forgetful.host()));
+                    world.network().mend(old, List.of(forgetful.host()));
+                    world.network().mend(List.of(forgetful.host()), old);
+                    forgetful.host().start();
+                }
+            });
+        });
+    }
+
     private Optional<Replica> victim() {
-        Replica replica = targets.replica();
-        long others = exchange.group(replica.group()).others(replica).stream()
-                .filter(this::isSuspect)
-                .count();
-        return others < mostSuspects ? Optional.of(replica) : Optional.empty();
+        return Optional.of(targets.replica()).filter(this::mayLoseData);
+    }
+
+    private boolean mayLoseData(Replica replica) {
+        return exchange.group(replica.group()).others(replica).stream()
+                        .filter(this::isSuspect)
+                        .count()
+                < mostSuspects;
+    }
+
+    private void rollBack(Replica replica) {
+        swap(replica, requireNonNull(backups.get(replica)), "an older copy of its disk");
     }
 
     private boolean isSuspect(Replica replica) {

@@ -15,28 +15,34 @@ public final class Nemesis {
     private final Operations operations;
     private final List<Runnable> mix = new ArrayList<>();
     private final long meanGapNs;
-    private boolean active = true;
 
     public Nemesis(Exchange exchange) {
         this.exchange = exchange;
         world = exchange.world();
-        episodes = new Episodes(world);
-        meanGapNs = world.spread(60 * World.MILLIS, 500 * World.MILLIS);
+        meanGapNs = world.spread(20 * World.MILLIS, 500 * World.MILLIS);
+        // Frequent faults are mostly kept short, or the exchange would do nothing between them.
+        episodes = new Episodes(world, world.chance(0.3) ? 5 * World.SECONDS : 8 * meanGapNs);
         Targets targets = new Targets(exchange);
         operations = new Operations(exchange, targets);
         int replicas = exchange.shape().replicas();
         boolean changesMembers = replicas > Operations.FEWEST_MEMBERS && world.chance(0.5);
         ProcessFaults processes = new ProcessFaults(world, targets, episodes);
         NetworkFaults network = new NetworkFaults(world, targets, episodes);
-        DataLoss data =
-                new DataLoss(exchange, targets, episodes, changesMembers ? Operations.FEWEST_MEMBERS : replicas);
+        DataLoss data = new DataLoss(
+                exchange, targets, episodes, network, changesMembers ? Operations.FEWEST_MEMBERS : replicas);
 
         mix.add(processes::crash);
         maybe(processes::cutPower, processes::haltInAWrite, processes::freeze, processes::jumpClock);
         maybe(processes::slowDisks, processes::stickDisk, processes::fillDisk);
         maybe(network::isolate, network::isolateFromPeers, network::separateGroups, network::cutAtRandom);
         maybe(network::stallLinks, network::breakLinks, network::silenceLinks);
-        maybe(data::wipe, data::rollBack, data::swapInForeignDisk, data::damageFiles, data::failSync);
+        maybe(
+                data::wipe,
+                data::rollBack,
+                data::swapInForeignDisk,
+                data::damageFiles,
+                data::failSync,
+                data::forgetASuccessor);
         maybe(operations::handOver, operations::takeSnapshot);
         if (changesMembers) {
             mix.addAll(Collections.nCopies(4, operations::changeMembers));
@@ -55,16 +61,16 @@ public final class Nemesis {
             world.trace().onEvent(this::ambush);
         }
         strikeLater();
-        readRangeLater();
+        readLater();
     }
 
     /** Ends every fault that an operator or time would end. Lost data stays lost, and silent links stay silent. */
     public void heal() {
-        active = false;
         world.trace().event("nemesis", "* heals everything");
         episodes.endAll();
         world.network().setDelays(300 * World.MICROS, 0);
         world.hosts().forEach(Host::start);
+        exchange.awaitOutput();
         operations.restoreMembers();
     }
 
@@ -78,49 +84,44 @@ public final class Nemesis {
 
     /** Faults often come in clusters. */
     private void strikeLater() {
-        world.after(world.random().nextLong(world.chance(0.3) ? 10 * World.MILLIS : 2 * meanGapNs), () -> {
-            if (active) {
-                world.pick(mix).run();
-                strikeLater();
-            }
+        episodes.unlessOver(world.random().nextLong(world.chance(0.3) ? 10 * World.MILLIS : 2 * meanGapNs), () -> {
+            world.pick(mix).run();
+            strikeLater();
         });
     }
 
-    private void readRangeLater() {
-        world.after(world.random().nextLong(500 * World.MILLIS), () -> {
-            if (active) {
-                operations.readRange();
-                readRangeLater();
-            }
+    private void readLater() {
+        episodes.unlessOver(world.random().nextLong(300 * World.MILLIS), () -> {
+            operations.readRange();
+            exchange.query();
+            readLater();
         });
     }
 
     /** A node logs when it does something rare, which is just when a fault is least likely to have been foreseen. */
     private void ambush(String name, String event) {
-        if (active && !event.startsWith("*") && world.chance(event.startsWith("took") ? 0.01 : 0.08)) {
+        if (!event.startsWith("*") && world.chance(event.startsWith("took") ? 0.01 : 0.08)) {
             exchange.replicas().stream()
                     .filter(replica -> replica.name().equals(name))
-                    .forEach(replica -> world.after(
+                    .forEach(replica -> episodes.unlessOver(
                             world.spread(10 * World.MICROS, 10 * World.MILLIS), () -> strike(replica.host())));
         }
     }
 
     private void strike(Host host) {
-        if (active) {
-            switch (world.random().nextInt(3)) {
-                case 0 -> host.crash();
-                case 1 -> host.cutPower();
-                default -> {
-                    host.pause();
-                    episodes.endLater(host::resume);
-                }
+        switch (world.random().nextInt(3)) {
+            case 0 -> host.crash();
+            case 1 -> host.cutPower();
+            default -> {
+                host.pause();
+                episodes.endLater(host::resume);
             }
         }
     }
 
     private void restartLater(Host host) {
-        world.after(active ? episodes.drawDurationNs() / 2 : World.MILLIS, () -> {
-            if (active && world.chance(0.05)) {
+        world.after(episodes.isOver() ? World.MILLIS : episodes.drawDurationNs() / 2, () -> {
+            if (!episodes.isOver() && world.chance(0.05)) {
                 host.haltAfterWrites((int) world.spread(1, 20), world.chance(0.5));
                 episodes.endLater(host::cancelHalt);
             }

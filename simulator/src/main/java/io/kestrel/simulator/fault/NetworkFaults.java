@@ -64,7 +64,7 @@ record NetworkFaults(World world, Targets targets, Episodes episodes) {
         }
     }
 
-    private void cut(List<Host> from, List<Host> to) {
+    void cut(List<Host> from, List<Host> to) {
         world.network().cut(from, to);
         episodes.endLater(() -> world.network().mend(from, to));
     }

@@ -7,6 +7,8 @@ import io.kestrel.simulator.world.World;
 /** Crashes, power cuts, freezes, clock jumps, and disks that misbehave without losing anything. */
 record ProcessFaults(World world, Targets targets, Episodes episodes) {
     private static final long DAY_MS = 86_400_000;
+    /** Long enough for a node to give up on its disk. */
+    private static final long LONG_STUCK_NS = 3 * World.SECONDS;
 
     void crash() {
         targets.hosts().forEach(Host::crash);
@@ -42,7 +44,7 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
     void stickDisk() {
         SimDisk disk = targets.replica().host().disk();
         disk.setStuck(true);
-        episodes.endLater(() -> disk.setStuck(false));
+        episodes.endAfter(world.chance(0.5) ? LONG_STUCK_NS : episodes.drawDurationNs(), () -> disk.setStuck(false));
     }
 
     void fillDisk() {

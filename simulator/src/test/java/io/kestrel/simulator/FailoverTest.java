@@ -1,0 +1,176 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.SimLink;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void allThreeLeadersAndAGatewayDieInOneBurst(int replicas) {
+        var scenario = new Scenario(replicas);
+        List<Replica> leaders = Stream.of("oms-1", "matching-1", "bus-1")
+                .map(scenario::awaitLeader)
+                .toList();
+        scenario.exchange.traders().send(500);
+        scenario.world.runFor(2 * World.MILLIS);
+
+        leaders.forEach(leader -> leader.host().crash());
+        scenario.exchange.gateways().get(0).crash();
+
+        assertThat(scenario.exchange.traders().unanswered()).isPositive();
+        scenario.trade(100);
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void everyMachineLosesPowerInOneBurst(int replicas) {
+        var scenario = new Scenario(replicas);
+        scenario.exchange.traders().send(500);
+        scenario.world.runFor(3 * World.MILLIS);
+
+        scenario.exchange.replicas().forEach(replica -> replica.host().cutPower());
+
+        assertThat(scenario.exchange.traders().unanswered()).isPositive();
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aFollowerThatCannotHearItsLeaderDoesNotUnseatIt() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        long term = scenario.statusOf(leader).term();
+
+        scenario.world
+                .network()
+                .cut(
+                        List.of(leader.host()),
+                        List.of(scenario.peersOf(leader).get(0).host()));
+        scenario.trade(200);
+        scenario.waitSeconds(5);
+        scenario.healAndAudit();
+
+        assertThat(scenario.statusOf(scenario.awaitLeader("matching-1")).term()).isEqualTo(term);
+    }
+
+    @Test
+    void aLeaderThatCannotHearItsFollowersMakesWayForOneThatCan() {
+        var scenario = new Scenario(3);
+        Replica deaf = scenario.awaitLeader("matching-1");
+
+        scenario.world.network().cut(scenario.group("matching-1").hosts(), List.of(deaf.host()));
+        scenario.trade(200);
+
+        assertThat(scenario.awaitLeader("matching-1")).isNotEqualTo(deaf);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void batchesThatReachALeaderInItsNextTermAreConfirmedOnce() {
+        var scenario = new Scenario(3);
+        Replica returning = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
+        Replica other = scenario.awaitLeader("oms-1");
+        scenario.handOver(returning);
+        scenario.world
+                .network()
+                .cut(scenario.exchange.gateways(), scenario.group("oms-1").hosts());
+        scenario.exchange.traders().send(20);
+        scenario.world.runFor(10 * World.MILLIS);
+
+        scenario.handOver(other);
+        scenario.handOver(returning);
+
+        assertThat(scenario.exchange.traders().unanswered()).isEqualTo(20);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aNewLeaderGetsItsFollowersDigestsThoughTheirIdleLinksDiedInSilence() {
+        var scenario = new Scenario(3);
+        Replica successor = scenario.peersOf(scenario.awaitLeader("bus-1")).get(0);
+        Replica third = scenario.peersOf(scenario.awaitLeader("bus-1")).get(1);
+        scenario.world.network().linksOf(third.host()).stream()
+                .filter(link -> link.remote().equals(successor.host())
+                        && link.identity().subject().equals(third.name()))
+                .forEach(SimLink::silence);
+        scenario.waitSeconds(5);
+
+        Replica leader = scenario.awaitLeader("bus-1");
+        leader.host().crash();
+        scenario.world.runFor(250 * World.MILLIS);
+
+        assertThat(scenario.group("bus-1").leader()).isPresent();
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void addingAMemberDoesNotProlongALostLead() {
+        var scenario = new Scenario(5);
+        Replica leader = scenario.awaitLeader("matching-1");
+        List<Replica> peers = scenario.peersOf(leader);
+        scenario.await(scenario.changeMembers(leader, scenario.peersOf(peers.get(0))));
+        peers.subList(0, 3).forEach(peer -> peer.host().pause());
+        scenario.world.runFor(80 * World.MILLIS);
+
+        var growth = scenario.changeMembers(leader, scenario.group("matching-1").replicas());
+        scenario.world.runFor(240 * World.MILLIS);
+
+        assertThat(scenario.statusOf(leader).members()).hasSize(5);
+        assertThat(leader.hasRole("leader")).isFalse();
+        assertThat(growth).isNotCompleted();
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aDeposedLeaderAnswersNoQuery() {
+        var scenario = new Scenario(3);
+        Replica old = scenario.awaitLeader("oms-1");
+        scenario.isolateFromPeers(old);
+        scenario.world
+                .network()
+                .cut(
+                        scenario.peersOf(old).stream().map(Replica::host).toList(),
+                        List.of(scenario.exchange.operator().host()));
+        scenario.trade(10);
+        assertThat(old.hasRole("leader")).isTrue();
+
+        scenario.exchange.query();
+
+        scenario.waitSeconds(1);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aGroupShrinksToThreeAndGrowsBackUnderLoad() {
+        var scenario = new Scenario(5);
+        Replica leader = scenario.awaitLeader("matching-1");
+        List<Replica> leaving = scenario.peersOf(leader).subList(0, 2);
+        List<Replica> members = new ArrayList<>(scenario.group("matching-1").replicas());
+        for (Replica replica : leaving) {
+            members.remove(replica);
+            scenario.await(scenario.changeMembers(leader, members));
+            scenario.replaceDisk(replica, SimDisk.Backup.EMPTY);
+            scenario.trade(200);
+        }
+        assertThat(scenario.statusOf(leader).members()).hasSize(3);
+
+        for (Replica replica : leaving) {
+            replica.host().start();
+            members.add(replica);
+            scenario.await(scenario.changeMembers(leader, members));
+            scenario.trade(200);
+        }
+
+        scenario.healAndAudit();
+    }
+}

@@ -1,0 +1,100 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Mistakes in production source, each a text substitution. A space in the original stands for any white space. */
+enum PlantedBug {
+    NO_FENCE("stream/Inlet", "return refusal;", "return null;"),
+    TAIL_READ_BEFORE_THE_FENCE(
+            "node/Requests",
+            "if (screen(session, stream, attempt, fence.epoch())) {",
+            "if (screen(session, stream, attempt, fence.epoch())) { answer(session, stream, attempt, null);"),
+    FENCE_LOST_IN_A_SNAPSHOT("stream/Inlet", "fence = state.fence();", "fence = UNFENCED;"),
+    NO_CHECK_OF_THE_PREVIOUS_ID("stream/Inlet", "if (!block.after().equals(tail))", "if (false)"),
+    NO_CHECK_OF_THE_QUORUM("replication/Leader", "nowNs - follower.heardNs < 3 * timeoutNs", "true"),
+    TRIM_ON_PUBLICATION("stream/Publisher", "Math.min(consumed, publishedId)", "publishedId"),
+    TRIM_AT_THE_FASTEST_CONSUMER("bus/BusMachine", "Collections.min(", "Collections.max("),
+    RANGE_SKIPS_WHAT_IS_TRIMMED(
+            "stream/Feed",
+            "new Cursor(buffer, request.afterId())",
+            "new Cursor(buffer, Math.max(request.afterId(), buffer.trimmedId()))"),
+    SNAPSHOT_BEFORE_THE_BUFFERS_ARE_SYNCED("stream/Host", "buffers.makeDurable(done);", "done.run();"),
+    VOTE_AFTER_A_ROLLBACK("replication/StoreLoader", "promise != null && loss.isEmpty()", "found != null"),
+    VOTE_AFTER_A_REBOOT("replication/StoreLoader", "promise != null && loss.isEmpty()", "loss.isEmpty()"),
+    VOTE_FOR_A_SHORTER_LOG("replication/Voter", "Long.compare(ask.lastIndex(), replica.log.lastIndex())", "0"),
+    ANSWER_BEFORE_THE_SYNC("replication/Store", "return syncedIndex;", "return log.lastIndex();"),
+    COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= replica.membership.majority()", "holders >= 1"),
+    RESEND_TAKES_EFFECT(
+            "oms/RequestDesk",
+            "request.number != accounts.get(slot, Accounts.LAST_REQUEST) + 1",
+            "(request.number - accounts.get(slot, Accounts.LAST_REQUEST)) >>> 1 != 0"),
+    PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "buys ? improvement : 0", "0"),
+
+    // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.
+    RECOVERING_NODE_COUNTS_TOWARDS_A_COMMIT(
+            "replication/Leader",
+            "follower.standing.admitted() && follower.syncedIndex >= index",
+            "follower.syncedIndex >= index",
+            () -> new RecoveryTest().aNodeThatHasForgottenTheSuccessorCannotHelpTheOldLeaderCommit()),
+    QUERY_WITHOUT_A_QUORUM(
+            "stream/Proposer",
+            "replica.get().confirm(action);",
+            "action.run();",
+            () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
+    DIVERGED_NODE_LEADS(
+            "replication/Leader",
+            "replica.agreement.confirmedIndex() >= firstIndex && !replica.agreement.isDisputed()",
+            "replica.applier.appliedIndex() >= firstIndex",
+            () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
+    TRIM_FORGOTTEN_AT_A_RESTART(
+            "stream/MessageBuffer",
+            "files.write(trimNote);",
+            "",
+            () -> new StreamTest().aTrimAfterTheSnapshotIsRememberedAcrossARestart()),
+    LINK_TO_THE_OLD_LEADER_KEPT(
+            "protocol/GroupLink",
+            "leader.close();",
+            "",
+            () -> new FailoverTest().batchesThatReachALeaderInItsNextTermAreConfirmedOnce()),
+    IDLE_LINKS_NOT_TESTED(
+            "replication/Peers",
+            "nowNs - askedNs > IDLE_NS",
+            "false",
+            () -> new FailoverTest().aNewLeaderGetsItsFollowersDigestsThoughTheirIdleLinksDiedInSilence()),
+    NEW_MEMBER_PROLONGS_THE_LEAD(
+            "replication/Leader",
+            "log.lastIndex(), startNs)",
+            "log.lastIndex(), replica.platform.nanoTime())",
+            () -> new FailoverTest().addingAMemberDoesNotProlongALostLead());
+
+    private static final int MOST_SEEDS = 1_000;
+
+    final String source;
+    final String original;
+    final String replacement;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas capture nothing.
+    private final Runnable check;
+
+    PlantedBug(String source, String original, String replacement) {
+        this(source, original, replacement, PlantedBug::runSeeds);
+    }
+
+    PlantedBug(String source, String original, String replacement, Runnable check) {
+        this.source = source;
+        this.original = original;
+        this.replacement = replacement;
+        this.check = check;
+    }
+
+    /** Passes on the real code, as other tests show. It must fail with this bug planted. */
+    Runnable check() {
+        return check;
+    }
+
+    private static void runSeeds() {
+        assertThat(new Batch(1, MOST_SEEDS, 1)
+                        .run(1, verdict -> {}).failures().stream().map(Batch::describe))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,39 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RandomSeedsTest {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    @Test
+    void everySeedKeepsThePromisesAndTogetherTheyReachEveryRareSituation() {
+        Batch batch = new Batch(1, Math.max(300, 64L * CORES), 5).run(CORES, verdict -> {});
+
+        assertThat(batch.failures().stream().map(Batch::describe)).isEmpty();
+        assertThat(batch.reached())
+                .allSatisfy((situation, seeds) ->
+                        assertThat(seeds).as("%s", situation).isPositive());
+    }
+
+    @Test
+    void aSeedAlwaysGivesTheSameHistoryWhoeverWatches() {
+        Map<Long, Long> hashes = new HashMap<>();
+        new Batch(1, 40, 40).run(CORES, verdict -> hashes.put(verdict.seed(), verdict.hash()));
+        Map<Long, Long> again = new HashMap<>();
+        new Batch(1, 40, 40).run(CORES, verdict -> again.put(verdict.seed(), verdict.hash()));
+        StringWriter trace = new StringWriter();
+
+        long replayed = Simulation.run(1, new TracePrinter(new PrintWriter(trace), true))
+                .hash();
+
+        assertThat(again).isEqualTo(hashes).containsEntry(1L, replayed);
+        assertThat(hashes.values()).doesNotHaveDuplicates();
+        assertThat(trace.toString()).contains("elected in term 1", "-> bus-1-", "heals everything");
+    }
+}

@@ -1,0 +1,219 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.replication.ForeignDataException;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.SimLink;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RecoveryTest {
+    static Stream<Arguments> everyGroup() {
+        return Stream.of("oms-1", "matching-1", "bus-1")
+                .flatMap(group -> Stream.of(Arguments.of(group, 3), Arguments.of(group, 5)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"oms-1,false", "oms-1,true", "matching-1,false", "matching-1,true", "bus-1,false", "bus-1,true"})
+    void aRolledBackNodeCannotElectTheOneThatMissedTheCommit(String group, boolean reboots) {
+        var scenario = new Scenario(3);
+        Replica a = scenario.awaitLeader(group);
+        Replica b = scenario.peersOf(a).get(0);
+        Replica c = scenario.peersOf(a).get(1);
+        SimDisk.Backup oldDisk = b.host().disk().backup();
+        c.host().pause();
+        scenario.world.network().cut(List.of(a.host()), List.of(c.host()));
+        scenario.trade(100);
+
+        a.host().crash();
+        if (reboots) {
+            b.host().cutPower();
+        }
+        scenario.replaceDisk(b, oldDisk);
+        b.host().start();
+        c.host().resume();
+        scenario.waitSeconds(5);
+
+        assertThat(scenario.group(group).leader()).isEmpty();
+        assertThat(scenario.statusOf(b).role()).isEqualTo("recovering");
+        assertThat(scenario.statusOf(c).waitingFor()).contains("no answer from " + a);
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyGroup")
+    void anyMajorityResumesAfterProcessCrashes(String group, int replicas) {
+        var scenario = new Scenario(replicas);
+        List<Host> hosts = new ArrayList<>(scenario.group(group).hosts());
+        for (int round = 0; round < replicas; round++) {
+            hosts.forEach(Host::crash);
+            Collections.rotate(hosts, 1);
+
+            hosts.subList(0, replicas / 2 + 1).forEach(Host::start);
+
+            scenario.awaitLeader(group);
+            scenario.trade(50);
+        }
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyGroup")
+    void allMembersTogetherResumeAfterRebootsThoughOneDiskIsOld(String group, int replicas) {
+        var scenario = new Scenario(replicas);
+        Replica forgetful = scenario.awaitLeader(group);
+        Replica late = scenario.peersOf(forgetful).get(0);
+        SimDisk.Backup oldDisk = forgetful.host().disk().backup();
+        scenario.trade(100);
+        scenario.group(group).hosts().forEach(Host::cutPower);
+        scenario.replaceDisk(forgetful, oldDisk);
+
+        scenario.peersOf(late).forEach(replica -> replica.host().start());
+        scenario.waitSeconds(3);
+        assertThat(scenario.group(group).leader()).isEmpty();
+        scenario.forgetHistory();
+        late.host().start();
+
+        Replica leader = scenario.awaitLeader(group);
+        assertThat(leader).isNotEqualTo(forgetful);
+        assertThat(scenario.logOf(leader)).noneMatch(line -> line.contains("stepping down"));
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyGroup")
+    void anEmptyDiskIsRefilledFromASnapshotBeforeItVotes(String group, int replicas) {
+        var scenario = new Scenario(replicas);
+        scenario.trade(1_000);
+        Replica emptied = scenario.awaitLeader(group);
+        scenario.replaceDisk(emptied, SimDisk.Backup.EMPTY);
+        // Heartbeats then arrive at every stage of the installation.
+        emptied.host().disk().setSlow(true);
+
+        emptied.host().start();
+        scenario.exchange.await("it is admitted", emptied::isAdmitted);
+        scenario.awaitLog(emptied, "readmitted");
+
+        assertThat(scenario.logOf(emptied)).anyMatch(line -> line.contains("installed a snapshot"));
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aNodeThatHasForgottenTheSuccessorCannotHelpTheOldLeaderCommit() {
+        var scenario = new Scenario(3);
+        Replica old = scenario.awaitLeader("matching-1");
+        scenario.isolateFromPeers(old);
+        scenario.trade(10);
+        Replica successor = scenario.awaitSuccessorOf(old);
+        Replica forgetful = scenario.peersOf(old).stream()
+                .filter(peer -> !peer.equals(successor))
+                .findFirst()
+                .orElseThrow();
+        long commitIndex = scenario.statusOf(old).commitIndex();
+
+        scenario.replaceDisk(forgetful, SimDisk.Backup.EMPTY);
+        scenario.cut(successor, "matching-1");
+        scenario.world.network().linksOf(old.host()).forEach(SimLink::reset);
+        scenario.world.network().mend(List.of(old.host()), List.of(forgetful.host()));
+        scenario.world.network().mend(List.of(forgetful.host()), List.of(old.host()));
+        forgetful.host().start();
+        scenario.awaitLog(forgetful, "following " + old);
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.statusOf(forgetful).lastIndex()).isGreaterThan(commitIndex);
+        assertThat(scenario.statusOf(old).commitIndex()).isEqualTo(commitIndex);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aForeignFolderIsRefusedAndLeftAlone() {
+        var scenario = new Scenario(3);
+        Replica replica = scenario.awaitLeader("matching-1");
+        replica.host().expectStops(ForeignDataException.class::isInstance);
+        SimDisk disk = replica.host().disk();
+        for (SimDisk.Backup foreign : List.of(
+                scenario.peersOf(replica).get(0).host().disk().backup(),
+                scenario.exchange.diskOfAnotherCluster(replica))) {
+            scenario.replaceDisk(replica, foreign);
+            List<String> files = disk.paths();
+
+            replica.host().start();
+
+            assertThat(replica.host().isRunning()).isFalse();
+            assertThat(disk.paths()).isEqualTo(files);
+        }
+        scenario.replaceDisk(replica, SimDisk.Backup.EMPTY);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void afterLosingMostDisksAGroupWaitsForTheOperator() {
+        var scenario = new Scenario(3);
+        Replica survivor = scenario.awaitLeader("matching-1");
+        scenario.peersOf(survivor).forEach(peer -> scenario.replaceDisk(peer, SimDisk.Backup.EMPTY));
+        survivor.host().cutPower();
+        scenario.group("matching-1").hosts().forEach(Host::start);
+        scenario.waitSeconds(3);
+        assertThat(scenario.group("matching-1").leader()).isEmpty();
+        assertThat(scenario.statusOf(survivor).waitingFor()).contains("most members have lost data");
+
+        scenario.await(scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new));
+
+        assertThat(scenario.awaitLeader("matching-1")).isEqualTo(survivor);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void nothingIsAnsweredBeforeItIsSynced() {
+        var scenario = new Scenario(3);
+        List<Host> matching = scenario.group("matching-1").hosts();
+        matching.forEach(host -> host.disk().setStuck(true));
+
+        scenario.exchange.traders().send(20);
+        scenario.waitSeconds(1);
+        matching.forEach(Host::cutPower);
+        matching.forEach(host -> host.disk().setStuck(false));
+
+        assertThat(scenario.exchange.traders().unanswered()).isPositive();
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyGroup")
+    void aLeaderWithAStuckDiskIsReplaced(String group, int replicas) {
+        var scenario = new Scenario(replicas);
+        Replica leader = scenario.awaitLeader(group);
+
+        leader.host().disk().setStuck(true);
+        scenario.trade(50);
+        scenario.awaitSuccessorOf(leader);
+
+        assertThat(scenario.statusOf(leader).waitingFor()).contains("stuck");
+        leader.host().disk().setStuck(false);
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyGroup")
+    void aFailedSyncStopsTheNode(String group, int replicas) {
+        var scenario = new Scenario(replicas);
+        Replica leader = scenario.awaitLeader(group);
+
+        leader.host().disk().setNextSyncFails(true);
+        scenario.trade(50);
+
+        assertThat(leader.host().isRunning()).isFalse();
+        scenario.healAndAudit();
+    }
+}

@@ -1,0 +1,174 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StreamTest {
+    private static final String RESULTS = "results-1";
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void ordersAreAcceptedThroughABusOutageAndResultsRefillFromDisk(int replicas) {
+        var scenario = new Scenario(replicas);
+        Replica leader = scenario.awaitLeader("matching-1");
+        scenario.group("bus-1").hosts().forEach(Host::crash);
+        scenario.trade(1_000);
+        long diskReads = scenario.output(leader, RESULTS).diskReads();
+
+        scenario.healAndAudit();
+
+        assertThat(scenario.output(leader, RESULTS).diskReads()).isGreaterThan(diskReads);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aSuccessorWithoutItsSegmentsFinishesARefillFromAPeer(int replicas) {
+        var scenario = new Scenario(replicas);
+        Replica leader = scenario.awaitLeader("matching-1");
+        Replica successor = scenario.peersOf(leader).get(0);
+        scenario.group("bus-1").hosts().forEach(Host::crash);
+        scenario.trade(1_000);
+        leader.host().disk().setSlow(true);
+        scenario.group("bus-1").hosts().forEach(Host::start);
+        scenario.awaitLog(leader, "to the bus after");
+        scenario.world.runFor(200 * World.MILLIS);
+        assertThat(scenario.output(leader, RESULTS).publishedId())
+                .isLessThan(scenario.output(leader, RESULTS).last().id());
+
+        SimDisk disk = successor.host().disk();
+        disk.paths().stream().filter(path -> path.contains(RESULTS)).forEach(disk::erase);
+        scenario.handOver(successor);
+        leader.host().crash();
+        leader.host().disk().setSlow(false);
+        scenario.healAndAudit();
+
+        assertThat(scenario.output(successor, RESULTS).peerReads()).isPositive();
+    }
+
+    @Test
+    void aStalledConsumerHoldsTheTrimThroughFailovers() {
+        var scenario = new Scenario(3);
+        scenario.exchange.settlement().host().crash();
+        long consumedId = scenario.exchange.settlement().committedId(RESULTS);
+        for (String group : List.of("matching-1", "bus-1", "oms-1")) {
+            scenario.trade(300);
+            Replica leader = scenario.awaitLeader(group);
+            scenario.replaceDisk(leader, SimDisk.Backup.EMPTY);
+            leader.host().start();
+            scenario.awaitLog(leader, "readmitted");
+        }
+        scenario.waitSeconds(2);
+
+        assertThat(scenario.output(scenario.awaitLeader("matching-1"), RESULTS)
+                        .trimmed()
+                        .id())
+                .isEqualTo(consumedId);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aRangeThatTouchesTheTrimIsAnError() {
+        var scenario = new Scenario(3);
+        scenario.waitSeconds(1);
+        scenario.exchange.settlement().host().crash();
+        scenario.trade(300);
+        Replica node = scenario.awaitLeader("matching-1");
+        NodeStatus.Output held = scenario.output(node, RESULTS);
+        long trimmedId = held.trimmed().id();
+
+        var whole = scenario.exchange
+                .operator()
+                .read(node, RESULTS, trimmedId, held.last().id());
+        var touching = scenario.exchange
+                .operator()
+                .read(node, RESULTS, trimmedId - 1, held.last().id());
+
+        assertThat(scenario.await(whole)).isEqualTo(held.last());
+        assertThatThrownBy(() -> scenario.await(touching)).hasCauseInstanceOf(RangeUnavailableException.class);
+    }
+
+    @Test
+    void aRangeThatIsTrimmedDuringTheReadIsAnError() {
+        var scenario = new Scenario(3);
+        scenario.waitSeconds(1);
+        scenario.exchange.settlement().host().crash();
+        scenario.trade(1_000);
+        Replica node = scenario.peersOf(scenario.awaitLeader("matching-1")).get(0);
+        NodeStatus.Output held = scenario.output(node, RESULTS);
+        node.host().disk().setSlow(true);
+        scenario.forgetHistory();
+
+        var read = scenario.exchange
+                .operator()
+                .read(node, RESULTS, held.trimmed().id(), held.last().id());
+        scenario.exchange.settlement().host().start();
+
+        assertThatThrownBy(() -> scenario.await(read)).hasCauseInstanceOf(RangeUnavailableException.class);
+        assertThat(scenario.sentBy(node)).hasAtLeastOneElementOfType(NodeMessage.Messages.class);
+    }
+
+    @Test
+    void aTrimAfterTheSnapshotIsRememberedAcrossARestart() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        Replica behind = scenario.peersOf(leader).get(0);
+        behind.host().crash();
+        scenario.waitSeconds(10);
+        scenario.trade(1_000);
+        scenario.snapshot(leader);
+        scenario.exchange.await(
+                "the results are trimmed",
+                () -> scenario.output(leader, RESULTS).heldBytes() == 0);
+        scenario.waitSeconds(1);
+
+        // Both followers now need that snapshot, and nothing can commit until one of them has installed it.
+        scenario.replaceDisk(scenario.peersOf(leader).get(1), SimDisk.Backup.EMPTY);
+        leader.host().crash();
+
+        scenario.healAndAudit();
+        assertThat(scenario.logOf(behind)).anyMatch(line -> line.contains("installed a snapshot"));
+    }
+
+    @Test
+    void aDeadLedgerClosesTheVenueAtItsBudgetAndTradingResumesByItself() {
+        long budgetBytes = 8 << 10;
+        var scenario = new Scenario(Shape.of(3, budgetBytes));
+        Replica leader = scenario.awaitLeader("matching-1");
+        scenario.exchange.settlement().host().crash();
+
+        for (int round = 0; round < 1_000; round++) {
+            scenario.trade(5);
+        }
+
+        assertThat(scenario.logOf(scenario.awaitLeader("oms-1")))
+                .containsSubsequence("pressure on the venue is now CANCEL_ONLY", "pressure on the venue is now FULL");
+        assertThat(scenario.output(leader, RESULTS).heldBytes()).isLessThan(budgetBytes);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void diskUseStaysFlatUnderSteadyTrading() {
+        var scenario = new Scenario(3);
+        SimDisk disk = scenario.awaitLeader("bus-1").host().disk();
+        scenario.trade(3_000);
+        long earlyBytes = disk.usedBytes();
+
+        scenario.trade(30_000);
+
+        assertThat(disk.usedBytes()).isLessThan(2 * earlyBytes);
+        scenario.healAndAudit();
+    }
+}
