@@ -14,9 +14,6 @@ final class ClosedOrders {
     private final int[] buckets = new int[CAPACITY];
     private int count;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private int touched;
-
     ClosedOrders(Orders orders, OrderIndex index, Owners owners) {
         this.orders = orders;
         this.index = index;
@@ -32,8 +29,6 @@ final class ClosedOrders {
     }
 
     void release() {
-        touchLinks();
-        touchBuckets();
         for (int at = 0; at < count; at++) {
             int order = closed[at];
             index.remove(buckets[at], order);
@@ -41,24 +36,5 @@ final class ClosedOrders {
             orders.free(order);
         }
         count = 0;
-    }
-
-    private void touchLinks() {
-        int sum = 0;
-        for (int at = 0; at < count; at++) {
-            int order = closed[at];
-            sum += index.first(buckets[at]);
-            sum += orders.account(Owners.orderOrNone(orders.older(order)));
-            sum += orders.account(Owners.orderOrNone(orders.newer(order)));
-        }
-        touched = sum;
-    }
-
-    private void touchBuckets() {
-        int sum = 0;
-        for (int at = 0; at < count; at++) {
-            sum += orders.account(index.first(buckets[at]));
-        }
-        touched = sum;
     }
 }

@@ -15,6 +15,7 @@ final class Matcher {
     private final Owners owners;
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
+    private final ReadAhead readAhead;
     private final Outbox results;
     private final Result result = new Result();
 
@@ -25,6 +26,7 @@ final class Matcher {
         orders = queues.orders;
         this.owners = owners;
         closed = new ClosedOrders(orders, index, owners);
+        readAhead = new ReadAhead(queues);
         fillOrKill = new FillOrKill(memory, queues, owners);
     }
 
@@ -78,8 +80,7 @@ final class Matcher {
             queues.reduce(order, request.quantity);
             emit(Result.Kind.REDUCED, request.target, request.quantity);
         } else {
-            emit(Result.Kind.CANCELLED, request.target, orders.quantity(order));
-            close(order, item.targetBucket);
+            cancel(order, item.targetBucket);
         }
         return true;
     }
@@ -89,21 +90,20 @@ final class Matcher {
         closed.release();
         int next = owners.oldest(item.request.account, item.book);
         int newest = orders.older(next);
-        for (int order = Orders.NONE; order != newest; ) {
+        for (int order = Orders.NONE, walked = 0; order != newest; walked++) {
             order = next;
             next = orders.newer(order);
+            if (walked % ReadAhead.STRIDE == 0) {
+                readAhead.ring(order, newest);
+            }
             if (orders.account(order) == item.request.account && orders.book(order) == item.book) {
-                emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
-                close(order);
+                cancel(order, index.bucket(orders.shortName(order)));
             }
         }
     }
 
-    private void close(int order) {
-        close(order, index.bucket(orders.shortName(order)));
-    }
-
-    private void close(int order, int bucket) {
+    private void cancel(int order, int bucket) {
+        emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
         queues.remove(order);
         closed.add(order, bucket);
     }
@@ -119,10 +119,13 @@ final class Matcher {
             boolean mayTrade = request.tif == TimeInForce.FOK
                     ? fillOrKill.canFill(makers, limit, request)
                     : request.tif != TimeInForce.POST;
-            for (int maker; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; ) {
+            for (int maker, fills = 0; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; fills++) {
                 if (!mayTrade || orders.account(maker) == request.account) {
                     rests = false;
                     break;
+                }
+                if (fills % ReadAhead.STRIDE == Leaves.SLOTS) {
+                    readAhead.front(makers);
                 }
                 open -= fill(request, maker, open);
             }
@@ -154,7 +157,8 @@ final class Matcher {
         result.makerRequest = orders.request(maker);
         emit(Result.Kind.FILL, taker.number, lots);
         if (lots == offered) {
-            close(maker);
+            queues.takeOut(maker);
+            closed.add(maker, index.bucket(orders.shortName(maker)));
         } else {
             queues.reduce(maker, lots);
         }

@@ -45,12 +45,8 @@ final class Owners {
 
     /** The newest order of a pile, or none. */
     int top(int pile) {
-        return orderOrNone(pileEnds.get(pile + 1));
-    }
-
-    /** Turns a link to the end of a pile into none. */
-    static int orderOrNone(int link) {
-        return link & ~(link >> 31);
+        int top = pileEnds.get(pile + 1);
+        return top & ~(top >> 31);
     }
 
     void add(int pile, int order) {

@@ -13,7 +13,6 @@ final class Queues {
     /** Below every key, so it leads to a side's first leaf. */
     static final long FRONT = Long.MIN_VALUE;
 
-    private static final int THIN_LEAF = 5;
     private static final int MAX_MERGED = 11;
 
     final Books books;
@@ -87,6 +86,16 @@ final class Queues {
     }
 
     void remove(int order) {
+        int leaf = Leaves.leafAt(orders.place(order));
+        int left = takeOut(order);
+        // Looking at the neighbours costs cache misses, so it is done only twice as a leaf empties.
+        if (left == 4 || left == 2) {
+            mergeWithNeighbour(leaf);
+        }
+    }
+
+    /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
+    int takeOut(int order) {
         int place = orders.place(order);
         int leaf = Leaves.leafAt(place);
         orders.setPlace(order, 0);
@@ -94,9 +103,8 @@ final class Queues {
         int left = leaves.remove(place);
         if (left == 0) {
             dropLeaf(leaf);
-        } else if (left <= THIN_LEAF) {
-            mergeWithNeighbour(leaf);
         }
+        return left;
     }
 
     private int firstLeafUnder(int from) {

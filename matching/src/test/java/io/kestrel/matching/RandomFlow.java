@@ -19,6 +19,7 @@ final class RandomFlow {
     private final Map<Integer, Long> lastNumbers = new HashMap<>();
     private final int accounts;
     private final int instruments;
+    private final int firstInstrument;
     private final long priceSpread;
     private final long midPrice;
     private final long maxLots;
@@ -29,6 +30,7 @@ final class RandomFlow {
         random = new SplittableRandom(seed);
         accounts = (int) oneOf(2, 5, 60, 5000);
         instruments = (int) oneOf(1, 1, 2, 40);
+        firstInstrument = (int) oneOf(1, 131_070, Integer.MAX_VALUE - 40);
         priceSpread = oneOf(1, 4, 300, 1L << 33, Long.MAX_VALUE / 2);
         midPrice = priceSpread + oneOf(1, Math.max(1, (1L << 31) - priceSpread - 2), Long.MAX_VALUE - 2 * priceSpread);
         maxLots = oneOf(1, 20, 1L << 32, Long.MAX_VALUE);
@@ -45,7 +47,7 @@ final class RandomFlow {
     private Request next() {
         Request request = new Request();
         request.account = 1 + random.nextInt(1 + random.nextInt(accounts));
-        request.instrument = Integer.MAX_VALUE - 7919 * random.nextInt(instruments);
+        request.instrument = firstInstrument + random.nextInt(instruments);
         boolean passive = random.nextInt(100) < percentPassive;
         int kind = random.nextInt(100);
         if (!passive && kind == 0) {
