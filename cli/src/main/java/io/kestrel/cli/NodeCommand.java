@@ -88,11 +88,9 @@ final class NodeCommand extends ClusterCommand {
         long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
-            Gateway gateway = loop.call(() -> new Gateway(loop, config, name, key));
-            if (i == loops - 1) {
-                loop.call(() -> TextPorts.open(gateway, loop, config.node(name), cluster.secrets()));
-            }
+            loop.call(() -> new Gateway(loop, config, name, key));
         }
+        TextPorts.open(first, cluster, config.node(name), key);
         first.awaitEnd();
     }
 

@@ -6,6 +6,8 @@ import java.util.PriorityQueue;
 public final class Timers {
     /** Keeps a wave of timers that were set together from delaying orders. */
     private static final int POLL_LIMIT = 64;
+    /** A saturated loop has few cycles a second, so the limit alone would starve heartbeats and logons. */
+    private static final long MOST_LATE_NS = 10_000_000;
 
     private record Timer(long dueNs, long order, Runnable action) implements Comparable<Timer> {
         @Override
@@ -23,13 +25,15 @@ public final class Timers {
 
     /** Returns whether more may be due. */
     public boolean poll(long nowNs) {
-        for (int run = 0; run < POLL_LIMIT; run++) {
+        for (int run = 0; ; run++) {
             Timer next = timers.peek();
             if (next == null || nowNs - next.dueNs < 0) {
                 return false;
             }
+            if (run >= POLL_LIMIT && nowNs - next.dueNs < MOST_LATE_NS) {
+                return true;
+            }
             timers.remove().action.run();
         }
-        return true;
     }
 }

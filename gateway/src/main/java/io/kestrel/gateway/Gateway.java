@@ -41,7 +41,6 @@ public final class Gateway {
         platform.add(sessions::poll);
     }
 
-    /** What the other protocols on this loop trade through. */
     public Sessions sessions() {
         return sessions;
     }

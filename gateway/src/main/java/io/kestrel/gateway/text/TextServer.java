@@ -33,7 +33,7 @@ public final class TextServer {
     private final ArrayDeque<TextConnection<?>> due = new ArrayDeque<>();
     private int connections;
 
-    /** Call it on the loop, after the {@link io.kestrel.gateway.Gateway} has added its duty cycle. */
+    /** Call it on the loop, after the duty cycle that polls the sessions has been added. */
     public TextServer(EventLoop loop, Keys keys, Sessions sessions) {
         this.loop = loop;
         this.keys = keys;
