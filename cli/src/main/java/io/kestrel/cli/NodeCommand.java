@@ -45,7 +45,7 @@ final class NodeCommand extends ClusterCommand {
     void run(Cluster cluster) throws IOException {
         NodeConfig node = cluster.config().node(name);
         if (onlyFlags) {
-            Jvm.nodeFlags(node).forEach(System.out::println);
+            Jvm.nodeFlags(cluster.config(), node).forEach(System.out::println);
             Jvm.NODE_ENVIRONMENT.forEach((variable, value) -> System.out.println(variable + "=" + value));
             return;
         }
@@ -81,10 +81,7 @@ final class NodeCommand extends ClusterCommand {
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */
     private void runGateway(Cluster cluster, EventLoop first, Key key) {
         ClusterConfig config = cluster.config();
-        String host = config.node(name).address().host();
-        long neighbours = config.nodes().stream()
-                .filter(node -> node.address().host().equals(host))
-                .count();
+        int neighbours = config.nodesBeside(config.node(name));
         long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);

@@ -63,6 +63,13 @@ public record ClusterConfig(
                 .count();
     }
 
+    /** How many nodes are on this one's host, itself included. */
+    public int nodesBeside(NodeConfig node) {
+        return (int) nodes.stream()
+                .filter(other -> other.address().host().equals(node.address().host()))
+                .count();
+    }
+
     /** The names of the replicated groups, in the file's order. */
     public List<String> replicatedGroups() {
         return nodes.stream()

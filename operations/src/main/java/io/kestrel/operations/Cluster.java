@@ -150,7 +150,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public NodeProcess process(String node) {
-        return new NodeProcess(file, config.node(node));
+        return new NodeProcess(file, config, config.node(node));
     }
 
     /** The nodes whose addresses belong to this machine. */

@@ -5,6 +5,11 @@ import java.lang.management.ManagementFactory;
 
 /** What a machine, or the container that limits it, has to offer. */
 public record Host(int cores, long memoryBytes) {
+    /** Whether this many nodes would keep every core busy, and tools waiting, even at a low rate. */
+    public boolean isCrowdedBy(int nodes) {
+        return nodes > 3 * cores;
+    }
+
     public static Host local() {
         return new Host(
                 Runtime.getRuntime().availableProcessors(),

@@ -1,5 +1,6 @@
 package io.kestrel.operations;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ public final class Jvm {
 
     private Jvm() {}
 
-    public static List<String> nodeFlags(NodeConfig node) {
+    public static List<String> nodeFlags(ClusterConfig config, NodeConfig node) {
         Host host = Host.local();
         List<String> flags = new ArrayList<>(COMMON_FLAGS);
         flags.addAll(List.of(
@@ -36,6 +37,10 @@ public final class Jvm {
                 // A killed process closes its sockets only once its pages are freed, so fewer pages fail over sooner.
                 "-XX:+UseTransparentHugePages",
                 "-XX:MaxDirectMemorySize=" + host.memoryBytes()));
+        if (host.isCrowdedBy(config.nodesBeside(node))) {
+            // A dozen optimising compilers would take these few cores for the first minute of trading.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
         return flags;
     }
 

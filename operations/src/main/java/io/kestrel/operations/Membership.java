@@ -149,7 +149,7 @@ public final class Membership {
                         .filter(member -> !member.equals(leaver))
                         .toList());
         NodeConfig unlisted = new NodeConfig(leaver.name(), group, leaver.address(), cluster.file());
-        NodeProcess.stop(List.of(new NodeProcess(cluster.file(), unlisted)));
+        NodeProcess.stop(List.of(new NodeProcess(cluster.file(), cluster.config(), unlisted)));
     }
 
     private List<Member> committed(String group) throws IOException {

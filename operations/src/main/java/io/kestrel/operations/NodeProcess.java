@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import java.io.Closeable;
 import java.io.File;
@@ -25,15 +26,25 @@ public final class NodeProcess {
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration EXIT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_BYTES = 2000;
+    /**
+     * Lowers a command's priority, so that traders and {@code status} get a core when nodes would use them all. Linux
+     * weighs sessions before processes, and lets a user reweigh only ten sessions a second.
+     */
+    private static final String YIELD_TO_TOOLS = """
+        for attempt in $(seq 20); do { echo 8 >/proc/$$/autogroup; } 2>/dev/null && break; sleep 0.1; done
+        exec nice -n 8 "$@"
+        """;
     /** File locks belong to the whole process, so its threads must take turns too. */
     private static final Object STARTING = new Object();
 
     private final Path clusterFile;
+    private final ClusterConfig config;
     private final NodeConfig node;
     private final Path runDir;
     private final PidFile pidFile;
 
-    NodeProcess(Path clusterFile, NodeConfig node) {
+    NodeProcess(Path clusterFile, ClusterConfig config, NodeConfig node) {
+        this.config = config;
         this.clusterFile = clusterFile;
         this.node = node;
         this.runDir = clusterFile.resolveSibling("run");
@@ -142,8 +153,12 @@ public final class NodeProcess {
         Files.createDirectories(log().getParent());
         // A session of its own keeps the node clear of the terminal's signals. setsid keeps the pid.
         List<String> command = new ArrayList<>(List.of("setsid"));
+        if (Host.local().isCrowdedBy(config.nodesBeside(node))) {
+            command.addAll(List.of("sh", "-c", YIELD_TO_TOOLS, "sh"));
+        }
         command.addAll(Jvm.kestrel(
-                Stream.concat(Jvm.nodeFlags(node).stream(), jvmFlags.stream()).toList(),
+                Stream.concat(Jvm.nodeFlags(config, node).stream(), jvmFlags.stream())
+                        .toList(),
                 List.of("node", "--config", clusterFile.toString(), node.name())));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))

@@ -62,7 +62,7 @@ public record LogBenchmark(int rate, int warmUpSeconds, int seconds) {
 
     private static Process start(Cluster cluster, String name, CompletableFuture<?> failure) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(Jvm.kestrel(
-                        Jvm.nodeFlags(cluster.config().node(name)),
+                        Jvm.nodeFlags(cluster.config(), cluster.config().node(name)),
                         List.of("bench-log", "node", "--config", cluster.file().toString(), name)))
                 .inheritIO();
         builder.environment().putAll(Jvm.NODE_ENVIRONMENT);
