@@ -69,6 +69,7 @@ class KafkaClusterTest {
                 ClusterStatus.StreamState held =
                         cluster.status().stream(RESULTS).orElseThrow();
                 assertThat(held.trimmedId()).isZero();
+                assertThat(test.run("status").out()).contains("audit");
                 assertThat(StockConsumer.readAll(
                                         kafka.bootstrap(),
                                         "kestrel." + cluster.config().id() + "." + RESULTS)

@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,38 +66,44 @@ final class Consumers {
 
     BusCall.Cursors describe(String stream) {
         TopicPartition partition = settings.partition(stream);
-        Map<String, Optional<OffsetAndMetadata>> offsets = offsets(stream);
-        long endOffset = probe.stableOffset(partition);
+        List<BusCall.Cursor> cursors = cursors(stream);
+        // A commit is acknowledged before readers can see it, so the stable offset may not yet cover it.
+        long endOffset = probe.highWatermark(partition);
         Position tail = probe.tail(partition, endOffset).position();
         Position trimmed = probe.first(partition, probe.startOffset(partition), endOffset)
                 .map(Entry::after)
                 .orElse(tail);
-        List<BusCall.Cursor> cursors = new ArrayList<>();
-        offsets.forEach((name, offset) -> {
-            long id = offset.map(committed -> idBefore(partition, committed, endOffset))
-                    .orElse(0L);
-            cursors.add(new BusCall.Cursor(name, Math.max(trimmed.id(), id)));
-        });
-        return new BusCall.Cursors("", trimmed, tail, cursors);
+        return new BusCall.Cursors(
+                "",
+                trimmed,
+                tail,
+                cursors.stream()
+                        .map(cursor -> new BusCall.Cursor(cursor.consumer(), Math.max(trimmed.id(), cursor.id())))
+                        .toList());
     }
 
-    /** How far every named consumer has committed. A stream without one is never trimmed. */
-    long consumedId(String stream) {
+    /** How far each named consumer has committed: 0 if it has no offset. */
+    List<BusCall.Cursor> cursors(String stream) {
         TopicPartition partition = settings.partition(stream);
-        Map<String, Optional<OffsetAndMetadata>> offsets = offsets(stream);
-        long endOffset = probe.stableOffset(partition);
-        return offsets.values().stream()
-                .mapToLong(offset -> offset.map(committed -> idBefore(partition, committed, endOffset))
-                        .orElse(0L))
-                .min()
-                .orElse(0);
+        Set<String> names = names(stream);
+        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+        var answers = brokers.admin()
+                .listConsumerGroupOffsets(names.stream().collect(Collectors.toMap(settings::name, name -> wanted)));
+        List<BusCall.Cursor> cursors = new ArrayList<>();
+        for (String name : names) {
+            OffsetAndMetadata committed = Brokers.await(answers.partitionsToOffsetAndMetadata(settings.name(name)))
+                    .get(partition);
+            cursors.add(new BusCall.Cursor(name, committed == null ? 0 : idBefore(partition, committed)));
+        }
+        return cursors;
     }
 
-    private long idBefore(TopicPartition partition, OffsetAndMetadata committed, long endOffset) {
+    private long idBefore(TopicPartition partition, OffsetAndMetadata committed) {
         Matcher own = OWN_METADATA.matcher(committed.metadata());
         if (own.matches()) {
             return Long.parseLong(own.group(1));
         }
+        long endOffset = probe.stableOffset(partition);
         if (committed.offset() > endOffset || committed.offset() < probe.startOffset(partition)) {
             // It names no place in this topic, so it proves nothing about what was consumed.
             return 0;
@@ -108,20 +112,6 @@ final class Consumers {
                 .map(Entry::after)
                 .orElseGet(() -> probe.tail(partition, endOffset).position())
                 .id();
-    }
-
-    private Map<String, Optional<OffsetAndMetadata>> offsets(String stream) {
-        TopicPartition partition = settings.partition(stream);
-        Set<String> names = names(stream);
-        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-        var answers = brokers.admin()
-                .listConsumerGroupOffsets(names.stream().collect(Collectors.toMap(settings::name, name -> wanted)));
-        Map<String, Optional<OffsetAndMetadata>> offsets = new TreeMap<>();
-        for (String name : names) {
-            var committed = Brokers.await(answers.partitionsToOffsetAndMetadata(settings.name(name)));
-            offsets.put(name, Optional.ofNullable(committed.get(partition)));
-        }
-        return offsets;
     }
 
     private Set<String> names(String stream) {

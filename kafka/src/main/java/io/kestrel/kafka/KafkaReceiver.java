@@ -2,8 +2,10 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Receiver;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Publishes a stream to its topic. The loop's side only queues; {@link TopicWriter} has the protocol. */
 final class KafkaReceiver implements Receiver {
     private static final long STAND_BY_MS = 10_000;
+    private static final long AFTER_SESSION_MS = 1_000;
     private static final long SESSION_GAP_MS = 50;
 
     /** Each step has its own timeout and reports its own cause. This only backs them up. */
@@ -70,6 +73,11 @@ final class KafkaReceiver implements Receiver {
         return TIMEOUT_NS;
     }
 
+    @Override
+    public List<BusCall.Cursor> consumers() {
+        return current == null ? List.of() : keeper.cursors();
+    }
+
     private void publishNext() throws InterruptedException {
         Publication session = waiting.poll(standByMs, TimeUnit.MILLISECONDS);
         if (session == null) {
@@ -87,7 +95,7 @@ final class KafkaReceiver implements Receiver {
             }
             session.fail(brokers.explain(e));
         }
-        standByMs = 1_000;
+        standByMs = AFTER_SESSION_MS;
     }
 
     private void trim() throws InterruptedException {

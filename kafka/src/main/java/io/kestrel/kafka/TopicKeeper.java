@@ -1,9 +1,12 @@
 package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.BusCall;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** A publisher's rounds beside its writing: how far consumers have come, and whether the topic is still sound. */
 final class TopicKeeper implements AutoCloseable {
@@ -16,6 +19,7 @@ final class TopicKeeper implements AutoCloseable {
     private final TopicPartition partition;
     private final Probe probe;
     private final Consumers consumers;
+    private volatile List<BusCall.Cursor> cursors = List.of();
     private long rounds;
 
     TopicKeeper(Brokers brokers, String stream) {
@@ -29,7 +33,12 @@ final class TopicKeeper implements AutoCloseable {
     /** Throws a {@link KestrelException} if the session must end. */
     void round(Publication session) {
         long reachedOffset = session.endOffset();
-        long heldOffset = probe.highWatermark(partition);
+        long heldOffset;
+        try {
+            heldOffset = probe.highWatermark(partition);
+        } catch (TimeoutException away) {
+            throw new KestrelException(brokers.explain(away), away);
+        }
         if (heldOffset < reachedOffset) {
             // An idle publisher would not otherwise notice, and consumers would wait for the lost messages.
             throw new KestrelException(
@@ -39,11 +48,18 @@ final class TopicKeeper implements AutoCloseable {
         if (sweep) {
             new Topics(brokers).checkStream(stream);
         }
-        long consumedId = consumers.consumedId(stream);
+        cursors = consumers.cursors(stream);
+        // A stream that has no consumer is never trimmed.
+        long consumedId = cursors.stream().mapToLong(BusCall.Cursor::id).min().orElse(0);
         session.onConsumed(consumedId);
         if (sweep) {
             deleteBefore(consumedId, reachedOffset);
         }
+    }
+
+    /** As of the last round. For any thread. */
+    List<BusCall.Cursor> cursors() {
+        return cursors;
     }
 
     @Override

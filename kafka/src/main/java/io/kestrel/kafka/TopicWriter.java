@@ -127,7 +127,7 @@ final class TopicWriter implements AutoCloseable {
             session.onCommitted(blocks, tail, endOffset);
             // The commit's marker takes one offset.
             nextOffset = endOffset + 1;
-            long pauseUs = Long.getLong("kestrel.pause", 0);
+            long pauseUs = Long.getLong("kestrel.pause", -1);
             if (pauseUs < 0) {
                 awaitCompletion();
             }

@@ -76,10 +76,8 @@ class KafkaBusTest extends KafkaScenario {
                         Position.START,
                         HISTORY.at(1_000),
                         List.of(new BusCall.Cursor("fast", 900), new BusCall.Cursor("silent", 0))));
-        try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers)) {
-            assertThat(new Consumers(brokers, probe).consumedId(STREAM)).isZero();
-        }
+        await(() -> leader.consumers().contains(new BusCall.Cursor("fast", 900)), () -> "the leader to see it");
+        assertThat(leader.askConsumedId()).isZero();
 
         bus.call(new BusCall.Commit(STREAM, "silent", 400), TIMEOUT);
         await(() -> leader.askConsumedId() == 400, () -> "400 consumed");

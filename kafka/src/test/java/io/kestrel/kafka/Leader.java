@@ -1,11 +1,13 @@
 package io.kestrel.kafka;
 
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Receiver;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,10 +57,15 @@ final class Leader implements Receiver.Session, AutoCloseable {
         });
     }
 
-    /** The latest consumed ID, having asked for a newer one. */
+    /** Asks for the tail, and returns the consumed ID that comes with it. */
     long askConsumedId() {
-        loop.execute(() -> receiver.append(history.block(publishedId, publishedId)));
-        return consumedId;
+        CompletableFuture.runAsync(() -> receiver.append(history.block(publishedId, publishedId)), loop)
+                .join();
+        return CompletableFuture.supplyAsync(() -> consumedId, loop).join();
+    }
+
+    List<BusCall.Cursor> consumers() {
+        return receiver.consumers();
     }
 
     @Override

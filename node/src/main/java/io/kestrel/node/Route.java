@@ -93,6 +93,9 @@ final class Route {
                 buffer.heldBytes(),
                 buffer.diskReads(),
                 buffer.peerReads(),
-                stuck);
+                stuck,
+                publishers.stream()
+                        .flatMap(publisher -> publisher.consumers().stream())
+                        .toList());
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster implements AutoCloseable {
     private static final Identity OPERATOR = new Identity(Scope.ADMIN, "operator", 1);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(20);
 
     private final Path file;
     private final ClusterConfig config;

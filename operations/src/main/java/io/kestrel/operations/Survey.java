@@ -35,7 +35,10 @@ final class Survey {
             answers.add(ask(cluster.process(node.name()), timeout));
         }
         Map<String, CompletableFuture<List<BusCall.Cursor>>> consumers = new HashMap<>();
-        config.publishedStreams().forEach(stream -> consumers.put(stream, askBus(stream, timeout)));
+        // Starting a Kafka client could take all the time there is, so there the leaders report the consumers.
+        if (config.kafka().isEmpty()) {
+            config.publishedStreams().forEach(stream -> consumers.put(stream, askBus(stream, timeout)));
+        }
 
         var nodes =
                 new ClusterStatus(answers.stream().map(CompletableFuture::join).toList(), List.of());
@@ -44,7 +47,10 @@ final class Survey {
             for (NodeStatus.Output output : outputsOf(nodes, group)) {
                 var cursors = consumers.get(output.name());
                 streams.add(describe(
-                        nodes, group, output, cursors == null ? List.of() : await(cursors, nodes, output.name())));
+                        nodes,
+                        group,
+                        output,
+                        cursors == null ? output.consumers() : await(cursors, nodes, output.name())));
             }
         }
         return new ClusterStatus(nodes.nodes(), streams);
@@ -84,7 +90,7 @@ final class Survey {
 
     private List<BusCall.Cursor> await(
             CompletableFuture<List<BusCall.Cursor>> cursors, ClusterStatus nodes, String stream) {
-        if (config.kafka().isEmpty() && nodes.leader(config.busOf(stream)).isEmpty()) {
+        if (nodes.leader(config.busOf(stream)).isEmpty()) {
             return List.of();
         }
         try {

@@ -30,6 +30,7 @@ public record NodeStatus(
      * @param stuck why publishing is not going on; empty if it is
      * @param diskReads segments read back from disk since the process started
      * @param peerReads blocks fetched from peers since the process started
+     * @param consumers as the leader last saw them on Kafka; empty with the built-in bus, which is asked itself
      */
     public record Output(
             String name,
@@ -40,7 +41,8 @@ public record NodeStatus(
             long heldBytes,
             long diskReads,
             long peerReads,
-            String stuck) {}
+            String stuck,
+            List<BusCall.Cursor> consumers) {}
 
     /**
      * A stream that this group receives.

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,10 @@ public final class Publisher {
     /** How much the receiver's consumers have durably committed. */
     public long consumedId() {
         return Math.max(consumedId, buffer.trimmedId());
+    }
+
+    public List<BusCall.Cursor> consumers() {
+        return receiver.consumers();
     }
 
     public Pressure pressure() {

@@ -1,9 +1,11 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import java.util.List;
 
 /** Where a stream is published: the built-in bus, another group or Kafka. Calls and callbacks are on the loop. */
 public interface Receiver {
@@ -20,6 +22,11 @@ public interface Receiver {
 
     /** How long a fence or an append may go unanswered before the publisher fences again. */
     long timeoutNs();
+
+    /** The named consumers as last seen, if the receiver keeps track of them. Only for status. */
+    default List<BusCall.Cursor> consumers() {
+        return List.of();
+    }
 
     /** The publisher's side of one fence. */
     interface Session {
