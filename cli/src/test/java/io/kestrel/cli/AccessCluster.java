@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Layout;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A small cluster with funded accounts and an instrument with decimals, for the tests of the ways in. */
 final class AccessCluster implements AutoCloseable {
@@ -29,8 +34,14 @@ final class AccessCluster implements AutoCloseable {
     final Cluster cluster;
 
     AccessCluster(Path dir) throws IOException {
-        processes = new TestCluster(dir).up("");
-        cluster = processes.open();
+        this(dir, new Layout());
+    }
+
+    AccessCluster(Path dir, Layout layout) throws IOException {
+        processes = new TestCluster(dir);
+        cluster = Cluster.create(
+                dir, layout.port(processes.port()).instruments(4).accounts(20).gateways(2));
+        cluster.up();
         cluster.venue().list(new Instrument(DECIMAL, "DEC/USD", "0.05", "0.1", 1));
         List<OmsChange.Movement> deposits = new ArrayList<>();
         for (int account = 1; account <= cluster.config().accounts(); account++) {
@@ -48,7 +59,24 @@ final class AccessCluster implements AutoCloseable {
     }
 
     Trader trader(int account) {
-        return Trader.connect(gateways(), cluster.tradeKey(account), new TraderListener() {});
+        return Trader.connect(
+                gateways(),
+                cluster.tradeKey(account),
+                cluster.secrets().clientTls(),
+                TraderOptions.DEFAULT,
+                new TraderListener() {});
+    }
+
+    /** Has an account send orders that trade with nothing, and waits for their answers. */
+    void churn(int account, int thousands) {
+        try (Trader trader = trader(account)) {
+            for (int sent = 0; sent < thousands; sent += 10) {
+                IntStream.range(0, 10_000)
+                        .mapToObj(i -> trader.buy(2, 1, 1, TimeInForce.IOC))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+            }
+        }
     }
 
     OmsReply.OpenOrders orders(int account) {

@@ -8,6 +8,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.platform.Key;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Member;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.net.Socket;
@@ -197,6 +198,30 @@ class FixTest {
                 fix.expect("150=F 11=resting 14=" + lots);
             }
             assertThat(fix.rejects).isEmpty();
+        }
+    }
+
+    @Test
+    void aReplaceKeepsItsClOrdIdThroughALongBusOutage() throws Exception {
+        try (StockInitiator fix = logOn(14)) {
+            fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=5");
+            fix.expect("150=0");
+            for (Member node : venue.cluster.config().members("bus-1")) {
+                venue.cluster.process(node.name()).kill();
+            }
+            try {
+                fix.send("G", "11=b 41=a 55=I1 54=1 40=2 44=2 38=5");
+                fix.send("F", "11=c 41=b 55=I1 54=1");
+                assertThat(Await.until(
+                                TestCluster.PATIENCE, () -> venue.orders(14).lastRequest() == 3))
+                        .isTrue();
+                // Enough for order management to forget which requests cause the results.
+                venue.churn(15, 270);
+            } finally {
+                venue.cluster.up();
+            }
+            fix.expect("150=5 11=b 41=a 37=1 44=2");
+            fix.expect("150=4 11=c 41=b 37=1");
         }
     }
 

@@ -20,6 +20,7 @@ public final class Pulse {
     private final Runnable tick = this::tick;
     private int unheardTicks;
     private int unsentTicks;
+    private long tickedNs;
     private boolean deaf;
     private boolean stopped;
 
@@ -29,6 +30,7 @@ public final class Pulse {
         this.tickNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / TICKS_PER_INTERVAL;
         this.beat = beat;
         this.onSilence = onSilence;
+        this.tickedNs = platform.nanoTime();
         // At a random phase, so that connections which start together do not beat together.
         timers.at(platform.nanoTime() + platform.random().nextLong(tickNs + 1), tick);
     }
@@ -59,10 +61,14 @@ public final class Pulse {
             onSilence.accept("nothing was heard for " + TraderMessage.SILENT_HEARTBEATS + " heartbeat intervals");
             return;
         }
-        if (++unsentTicks >= TICKS_PER_INTERVAL) {
+        // On a saturated loop ticks come late, and the peer's patience does not stretch with them.
+        long nowNs = platform.nanoTime();
+        boolean late = nowNs - tickedNs > tickNs + tickNs / 2;
+        tickedNs = nowNs;
+        if (++unsentTicks >= TICKS_PER_INTERVAL || late) {
             unsentTicks = 0;
             beat.run();
         }
-        timers.at(platform.nanoTime() + tickNs, tick);
+        timers.at(nowNs + tickNs, tick);
     }
 }

@@ -29,8 +29,7 @@ record Executions(Tickets tickets, Replies replies) {
         return switch (report.kind) {
             case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
             case REFUSED -> ticket == null ? null : refuse(ticket, report.outcome, report.number);
-            case MISSED ->
-                ticket == null ? null : reject(ticket, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
+            case MISSED -> ticket == null ? null : onMissed(ticket, report);
             case FILL -> onFill(report);
             case CANCELLED -> onCancelled(report);
             case REDUCED -> onReduced(report);
@@ -66,6 +65,7 @@ record Executions(Tickets tickets, Replies replies) {
     }
 
     private @Nullable Message onAccepted(Ticket ticket, Report report) {
+        ticket.accepted = true;
         ticket.done = ticket.request.action == Action.CANCEL_ALL;
         if (ticket.status == OrdStatus.PENDING_NEW && ticket.isOrder()) {
             ticket.status = OrdStatus.NEW;
@@ -91,6 +91,16 @@ record Executions(Tickets tickets, Replies replies) {
         }
         String symbol = replies.listings().of(ticket.request.instrument).symbol();
         return Replies.massCancelReport(ticket, symbol + ": " + outcome.label());
+    }
+
+    private Message onMissed(Ticket ticket, Report report) {
+        if (!ticket.isOrder()) {
+            return reject(ticket, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
+        }
+        // A replace that was wrongly taken for the cause of its target's end.
+        ticket.end(OrdStatus.CANCELED);
+        tickets.put(ticket);
+        return replies.execution(ticket, ExecType.CANCELED, report.number);
     }
 
     private Message reject(Ticket ticket, int reason, String text) {
@@ -160,10 +170,12 @@ record Executions(Tickets tickets, Replies replies) {
         }
     }
 
-    /** This session's request that named the order, if that is why it changed. */
+    /**
+     * This session's request that named the order, if that is why it changed. A result that is long delayed has lost its cause, and is put down to the request that was next in line.
+     */
     private @Nullable Ticket causeOf(Report report) {
-        Ticket cause = tickets.unfinished(report.cause);
-        return cause != null && cause.request.hasTarget() && cause.request.target == report.request ? cause : null;
+        Ticket next = tickets.nextAimedAt(report.request);
+        return next != null && (report.cause == 0 || report.cause == next.number()) ? next : null;
     }
 
     private @Nullable Ticket finish(@Nullable Ticket cause) {

@@ -26,6 +26,8 @@ final class Ticket {
 
     /** A mass cancel takes a request for each instrument, and is reported when the last is accepted. */
     boolean moreParts;
+
+    boolean accepted;
     /** Whether nothing more will be reported about it. */
     boolean done;
 
@@ -109,7 +111,8 @@ final class Ticket {
         request.write(out);
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
-        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0)).varint(orderId);
+        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0))
+                .varint(orderId);
         if (isOrder()) {
             TEXT.write(liveClOrdId, out).u8(status).varint(amendment);
             out.varint(orderLots).varint(openLots).varint(filledLots).varint(carriedLots);
@@ -127,6 +130,7 @@ final class Ticket {
         ticket.moreParts = (flags & 1) != 0;
         ticket.done = (flags & 2) != 0;
         ticket.market = (flags & 4) != 0;
+        ticket.accepted = (flags & 8) != 0;
         ticket.orderId = in.varint();
         if (ticket.isOrder()) {
             ticket.liveClOrdId = TEXT.read(in);

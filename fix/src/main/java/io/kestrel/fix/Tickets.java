@@ -1,6 +1,7 @@
 package io.kestrel.fix;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +19,12 @@ final class Tickets {
     private final Map<String, Ticket> byClOrdId = new HashMap<>();
     /** Reduced orders, which outlast the ticket that gave them their ClOrdID. */
     private final Map<String, Ticket> byLiveClOrdId = new HashMap<>();
+
+    /** The accepted cancels, reductions and replaces whose results have yet to come. */
+    private final NavigableMap<Aim, Ticket> aimed =
+            new TreeMap<>(Comparator.comparingLong(Aim::target).thenComparingLong(Aim::number));
+
+    private record Aim(long target, long number) {}
 
     Tickets(Notebook notebook) {
         this.notebook = notebook;
@@ -44,6 +51,13 @@ final class Tickets {
     Ticket named(String clOrdId) {
         Ticket order = byLiveClOrdId.get(clOrdId);
         return order != null ? order : byClOrdId.get(clOrdId);
+    }
+
+    /** Of this session's requests, the one that will reach the order first. */
+    @Nullable
+    Ticket nextAimedAt(long order) {
+        Map.Entry<Aim, Ticket> next = aimed.ceilingEntry(new Aim(order, 0));
+        return next != null && next.getKey().target() == order ? next.getValue() : null;
     }
 
     /** The order that a ticket is about, as it now stands after any replaces. */
@@ -86,8 +100,11 @@ final class Tickets {
             unfinished.remove(ticket.number());
         }
         (ticket.done ? finished : unfinished).put(ticket.number(), ticket);
-        if (!ticket.clOrdId.isEmpty()) {
-            byClOrdId.put(ticket.clOrdId, ticket);
+        byClOrdId.put(ticket.clOrdId, ticket);
+        if (ticket.accepted && ticket.request.hasTarget()) {
+            aimed.compute(
+                    new Aim(ticket.request.target, ticket.number()),
+                    (aim, old) -> ticket.done || ticket.isOrder() ? null : ticket);
         }
         if (ticket.isOrder() && !ticket.liveClOrdId.equals(ticket.clOrdId)) {
             byLiveClOrdId.put(ticket.liveClOrdId, ticket);
