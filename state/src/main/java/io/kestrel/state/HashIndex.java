@@ -166,7 +166,7 @@ public final class HashIndex {
         }
         long control = buckets.get(bucket);
         int free = lowest(~control & TAG_TOPS);
-        long address = buckets.editAt(bucket, 1);
+        long address = buckets.editAt(bucket, BUCKET_WORDS);
         putLong(address, 0, control | tag(hashOf(entry)) << (8 * free));
         putLong(address, free, entry);
         count(home, 1);
