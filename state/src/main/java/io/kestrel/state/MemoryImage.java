@@ -7,28 +7,28 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Copies arrays while they change. Each is swept from its end down, as it is then. Every write to words that the sweep
- * has not reached logs their old values first. A restore applies the log last and backwards, so the oldest value wins.
+ * Copies arrays while they change. Each is swept from its end down. The first write to a line that the sweep has not
+ * reached saves that line, and the sweep then steps over it. So every word is in the image once, with the value that it
+ * had at the start, and what waits to be read can never exceed the state itself.
  *
  * <p>The bytes are little-endian: the format, the machine's layout and the number of arrays; each array's length,
  * digest and header; then runs (array, first index, count, words) in any order until every word has come.
  */
 final class MemoryImage implements Image {
     private static final int FORMAT_VERSION = 1;
-    private static final int LINE_WORDS = 8;
-    private static final int MAX_UNDO_WORDS = 256;
-    private static final int UNDO = 0x8000;
+    private static final int LINE_WORDS = 256;
     private static final int ARRAY_HEAD_BYTES = Integer.BYTES + 2 * Long.BYTES;
     private static final int RUN_HEAD_BYTES = 2 * Short.BYTES + Integer.BYTES;
     private static final int LINE_RUN_BYTES = RUN_HEAD_BYTES + LINE_WORDS * Long.BYTES;
     private static final int MAX_RUN_WORDS = 8192;
 
     /** The least room that a chunk has, so a piece always fits in one. */
-    private static final int PIECE_BYTES = 4096;
+    private static final int PIECE_BYTES = LINE_RUN_BYTES;
 
     private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
     private final ArrayDeque<Part> unswept = new ArrayDeque<>();
@@ -72,36 +72,52 @@ final class MemoryImage implements Image {
     final class Part {
         private final int number;
         private final Region array;
+        private final BitSet savedLines;
 
         private Part(int number, Region array) {
             this.number = number;
             this.array = array;
+            savedLines = new BitSet(array.words() / LINE_WORDS + 1);
             array.uncopiedWords = array.words();
             array.imagePart = this;
         }
 
         void beforeWrite(int index, int count) {
             int end = Math.min(index + count, array.uncopiedWords);
-            for (int first = index; first < end; first += MAX_UNDO_WORDS) {
-                int words = Math.min(MAX_UNDO_WORDS, end - first);
-                writeRun(UNDO | number, first, words, room(RUN_HEAD_BYTES + words * Long.BYTES));
+            for (int line = index / LINE_WORDS; line * LINE_WORDS < end; line++) {
+                save(line);
             }
         }
 
+        private void save(int line) {
+            if (!savedLines.get(line)) {
+                savedLines.set(line);
+                int first = line * LINE_WORDS;
+                writeRun(first, Math.min(LINE_WORDS, array.uncopiedWords - first), room(LINE_RUN_BYTES));
+            }
+        }
+
+        /** Copies the highest run that is still needed, or returns false if there is none. */
         private boolean sweep(ByteBuffer out) {
-            int end = array.uncopiedWords;
-            if (end == 0) {
+            int line = savedLines.previousClearBit(Math.floorDiv(array.uncopiedWords - 1, LINE_WORDS));
+            if (line < 0) {
+                array.uncopiedWords = 0;
                 array.imagePart = null;
                 return false;
             }
-            int words = Math.min(Math.min(end, MAX_RUN_WORDS), (out.remaining() - RUN_HEAD_BYTES) / Long.BYTES);
-            array.uncopiedWords -= words;
-            writeRun(number, end - words, words, out);
+            int end = Math.min(array.uncopiedWords, (line + 1) * LINE_WORDS);
+            int lines = (out.remaining() - RUN_HEAD_BYTES) / (LINE_WORDS * Long.BYTES);
+            int lowest = Math.max(line + 1 - lines, line & -(MAX_RUN_WORDS / LINE_WORDS));
+            while (line > lowest && !savedLines.get(line - 1)) {
+                line--;
+            }
+            array.uncopiedWords = line * LINE_WORDS;
+            writeRun(array.uncopiedWords, end - array.uncopiedWords, out);
             return true;
         }
 
-        private void writeRun(int tag, int first, int count, ByteBuffer out) {
-            out.putShort((short) tag).putShort((short) count).putInt(first);
+        private void writeRun(int first, int count, ByteBuffer out) {
+            out.putShort((short) number).putShort((short) count).putInt(first);
             view.wrap(out);
             array.copyTo(first, count, view, out.position());
             out.position(out.position() + count * Long.BYTES);
@@ -126,25 +142,21 @@ final class MemoryImage implements Image {
             array.header = buffer.getLong();
             missingWords += length;
         }
-        @SuppressWarnings("ArrayRecordComponent")
-        record Undo(Region array, int first, byte[] words) {}
-        ArrayDeque<Undo> log = new ArrayDeque<>();
         while (missingWords > 0) {
             read(in, buffer, RUN_HEAD_BYTES);
-            int tag = buffer.getChar();
+            int number = buffer.getChar();
             int count = buffer.getChar();
             int first = buffer.getInt();
-            if ((tag & UNDO) != 0) {
-                log.push(new Undo(arrays.get(tag & ~UNDO), first, in.readNBytes(count * Long.BYTES)));
-            } else {
-                read(in, buffer, count * Long.BYTES);
-                arrays.get(tag).copyFrom(first, count, words);
-                missingWords -= count;
+            if (number >= arrays.size()
+                    || first < 0
+                    || first % MAX_RUN_WORDS + count > MAX_RUN_WORDS
+                    || first > arrays.get(number).words() - count) {
+                throw new IOException("the image has " + count + " words at " + first + " of array " + number
+                        + ", which is outside the state");
             }
-        }
-        for (Undo undo : log) {
-            words.wrap(undo.words);
-            undo.array.copyFrom(undo.first, undo.words.length / Long.BYTES, words);
+            read(in, buffer, count * Long.BYTES);
+            arrays.get(number).copyFrom(first, count, words);
+            missingWords -= count;
         }
     }
 

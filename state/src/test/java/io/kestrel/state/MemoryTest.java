@@ -42,6 +42,14 @@ class MemoryTest {
     }
 
     @Test
+    void aStalledImageGrowsNoLargerThanTheState() {
+        Image image = memory.image();
+        scribble(20 * WORDS);
+
+        assertThat(read(image, () -> {})).hasSizeLessThan(WORDS * Long.BYTES * 8 / 7);
+    }
+
+    @Test
     void anImageOfAnotherLayoutIsRefused() {
         Memory newer = new Memory(8);
         newer.array(0);
