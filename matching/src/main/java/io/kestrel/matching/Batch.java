@@ -12,6 +12,8 @@ import java.util.Arrays;
 final class Batch {
     static final int CAPACITY = 128;
 
+    private static final int MAKERS_TOUCHED = 4;
+
     /** A request and its findings. */
     static final class Item {
         final Request request = new Request();
@@ -28,8 +30,6 @@ final class Batch {
         int pile;
         long key;
         int node;
-        int side;
-        int level;
 
         /** Where the order would rest, if that was sought. */
         int leaf() {
@@ -54,7 +54,6 @@ final class Batch {
     private final int[] searching = new int[CAPACITY];
     private final Books books;
     private final Orders orders;
-    private final Levels levels;
     private final Leaves leaves;
     private final Branches branches;
     private final OrderIndex index;
@@ -68,7 +67,6 @@ final class Batch {
     Batch(Queues queues, OrderIndex index, Owners owners) {
         books = queues.books;
         orders = queues.orders;
-        levels = queues.levels;
         leaves = queues.leaves;
         branches = queues.branches;
         this.index = index;
@@ -117,38 +115,16 @@ final class Batch {
             item.key = Queues.FRONT;
             item.node = books.root(makers);
             taking.add(size);
-            searching[searches] = size;
-            searches += isBranch(item.node);
         } else {
             item.key = Books.key(side, request.price);
             item.node = books.root(side);
-            item.side = side;
             resting.add(size);
         }
-    }
-
-    private void findLevels() {
-        long sum = 0;
-        for (int at = 0; at < resting.size; at++) {
-            Item item = items[resting.items[at]];
-            sum += levels.touch(item.side, item.key);
-        }
-        for (int at = 0; at < resting.size; at++) {
-            Item item = items[resting.items[at]];
-            item.level = levels.find(item.side, item.key);
-            // Only a new level needs the tree.
-            item.node &= (item.level - 1) >> 31;
-            searching[searches] = resting.items[at];
-            searches += isBranch(item.node);
-        }
-        for (int at = 0; at < resting.size; at++) {
-            sum += orders.behind(levels.last(items[resting.items[at]].level));
-        }
-        touched = sum;
+        searching[searches] = size;
+        searches += isBranch(item.node);
     }
 
     void lookAhead() {
-        findLevels();
         while (searches > 0) {
             descendOneLevel();
             touchBranches();
@@ -214,8 +190,7 @@ final class Batch {
         long sum = 0;
         for (int at = 0; at < amending.size; at++) {
             Item item = items[amending.items[at]];
-            sum += leaves.touch(Leaves.leafAt(levels.place(orders.place(item.target))));
-            sum += orders.behind(orders.ahead(item.target)) + orders.ahead(orders.behind(item.target));
+            sum += leaves.touch(Leaves.leafAt(orders.place(item.target)));
         }
         touched = sum;
     }
@@ -251,7 +226,9 @@ final class Batch {
         long sum = 0;
         for (int at = 0; at < taking.size; at++) {
             int leaf = -items[taking.items[at]].node;
-            sum += orders.account(orders.behind(levels.first(leaves.order(leaf, 0))));
+            for (int rank = 0; rank < MAKERS_TOUCHED; rank++) {
+                sum += orders.account(leaves.order(leaf, rank));
+            }
         }
         touched = sum;
     }

@@ -139,7 +139,7 @@ final class Branches {
         }
     }
 
-    /** Whether a cache holds this branch's current total. */
+    /** Whether {@link Depth} holds this branch's current total. */
     boolean isSummed(int branch) {
         return (getInt(pool.view(branch), COUNT) & SUMMED) != 0;
     }

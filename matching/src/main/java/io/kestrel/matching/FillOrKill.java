@@ -1,27 +1,113 @@
 package io.kestrel.matching;
 
 import io.kestrel.protocol.Request;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
 
-/** Decides whether an order can fill in full before it meets its own account, by walking the book. */
+/**
+ * Decides whether an order can fill in full before it meets its own account. Walking the book would do, but an order
+ * that just misses changes nothing, so it could be sent again and again to make the whole walk each time.
+ */
 final class FillOrKill {
-    private FillOrKill() {}
+    /** Most orders are decided within this many leaves, without any totals. */
+    private static final int SHORT_WALK_LEAVES = 4;
 
-    static boolean canFill(Queues queues, int side, long limit, Request request) {
-        long missing = request.quantity;
-        for (int leaf = queues.firstLeaf(side); leaf != Queues.NO_LEAF; leaf = queues.nextLeaf(leaf)) {
-            for (int rank = 0; rank < queues.leaves.count(leaf); rank++) {
-                int maker = queues.levels.first(queues.leaves.order(leaf, rank));
-                for (; maker != Orders.NONE; maker = queues.orders.behind(maker)) {
-                    if (queues.leaves.key(leaf, rank) > limit || queues.orders.account(maker) == request.account) {
-                        return false;
-                    }
-                    missing -= queues.orders.quantity(maker);
-                    if (missing <= 0) {
-                        return true;
-                    }
-                }
+    private static final int REMEMBERED_BLOCKERS = 64;
+
+    private final Queues queues;
+    private final Orders orders;
+    private final Leaves leaves;
+    private final Owners owners;
+
+    /** By owner's hash, the own order that last stood in the way. Only a hint: it is checked before use. */
+    private final LongArray blockers;
+
+    private int side;
+    private int account;
+    private long limit;
+    private long quantity;
+    private int leaf;
+    private long lotsMissing;
+
+    FillOrKill(Memory memory, Queues queues, Owners owners) {
+        this.queues = queues;
+        this.owners = owners;
+        orders = queues.orders;
+        leaves = queues.leaves;
+        blockers = memory.array(REMEMBERED_BLOCKERS);
+    }
+
+    /** {@code limit} is the worst key that the request accepts on the makers' {@code side}. */
+    boolean canFill(int side, long limit, Request request) {
+        this.side = side;
+        this.limit = limit;
+        account = request.account;
+        quantity = request.quantity;
+        lotsMissing = quantity;
+        leaf = queues.firstLeaf(side);
+        for (int walked = 0; walked < SHORT_WALK_LEAVES && leaf != Queues.NO_LEAF; walked++) {
+            walkLeaf();
+        }
+        if (leaf == Queues.NO_LEAF) {
+            return lotsMissing <= 0;
+        }
+        int last = queues.leafFor(side, limit);
+        int hint = Math.floorMod(Owners.hash(account, Books.bookOf(side)), REMEMBERED_BLOCKERS);
+        if (!queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity) || blocks((int) blockers.get(hint))) {
+            return false;
+        }
+        int blocker = findBlocker(owners.oldest(account, Books.bookOf(side)));
+        blockers.set(hint, blocker);
+        return blocker == Orders.NONE;
+    }
+
+    /** Searches the account's orders and the book by turns, so the shorter of the two sets the cost. */
+    private int findBlocker(int oldest) {
+        int own = oldest;
+        while (own != Orders.NONE && leaf != Queues.NO_LEAF) {
+            own = orders.older(own);
+            if (blocks(own)) {
+                return own;
+            }
+            if (own == oldest) {
+                break;
+            }
+            int met = walkLeaf();
+            if (met != Orders.NONE) {
+                return met;
             }
         }
-        return false;
+        return Orders.NONE;
+    }
+
+    private boolean blocks(int order) {
+        if (!orders.isOpen(order) || orders.account(order) != account || orders.side(order) != side) {
+            return false;
+        }
+        int place = orders.place(order);
+        int at = Leaves.leafAt(place);
+        int rank = leaves.rankAt(place);
+        return leaves.key(at, rank) <= limit && !queues.depth.hasAhead(at, rank, quantity);
+    }
+
+    /** Counts one leaf's lots and moves on, to no leaf if the answer is known. Returns any own order that it met. */
+    private int walkLeaf() {
+        int current = leaf;
+        leaf = Queues.NO_LEAF;
+        for (int rank = 0; rank < leaves.count(current); rank++) {
+            int maker = leaves.order(current, rank);
+            if (leaves.key(current, rank) > limit) {
+                return Orders.NONE;
+            }
+            if (orders.account(maker) == account) {
+                return maker;
+            }
+            lotsMissing -= orders.quantity(maker);
+            if (lotsMissing <= 0) {
+                return Orders.NONE;
+            }
+        }
+        leaf = queues.nextLeaf(current);
+        return Orders.NONE;
     }
 }

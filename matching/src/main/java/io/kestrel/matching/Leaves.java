@@ -36,11 +36,11 @@ final class Leaves {
     private static final long INT_SIGNS = 0x8000000080000000L;
 
     private final Pool pool;
-    private final Levels levels;
+    private final Orders orders;
 
-    Leaves(Memory memory, Levels levels) {
+    Leaves(Memory memory, Orders orders) {
         pool = new Pool(memory, 16);
-        this.levels = levels;
+        this.orders = orders;
     }
 
     static int leafAt(int place) {
@@ -169,7 +169,7 @@ final class Leaves {
         putInt(pool.edit(leaf), NARROWED_IN_BATCH, batch);
     }
 
-    /** Whether a cache holds this leaf's current total. */
+    /** Whether {@link Depth} holds this leaf's current total. */
     boolean isSummed(int leaf) {
         return (getLong(pool.view(leaf), RANKS_WORD) & SUMMED) != 0;
     }
@@ -187,7 +187,7 @@ final class Leaves {
     private void fill(int leaf, long record, long slot, int lowKey, int order) {
         putInt(record, LOW_KEYS + slot, lowKey);
         putInt(record, ORDERS + slot, order);
-        levels.setPlace(order, leaf << 4 | (int) slot);
+        orders.setPlace(order, leaf << 4 | (int) slot);
     }
 
     /** Two keys to a word. With their signs flipped, subtracting one leaves the sign set unless it is larger. */

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.state.Memory;
 import io.kestrel.stream.Outbox;
 
 /** The matching rules: what each request does to the books, and which results it gives. */
@@ -13,16 +14,20 @@ final class Matcher {
     private final OrderIndex index;
     private final Owners owners;
     private final ClosedOrders closed;
+    private final FillOrKill fillOrKill;
+    private final ReadAhead readAhead;
     private final Outbox results;
     private final Result result = new Result();
 
-    Matcher(Queues queues, OrderIndex index, Owners owners, Outbox results) {
+    Matcher(Memory memory, Queues queues, OrderIndex index, Owners owners, Outbox results) {
         this.queues = queues;
         this.index = index;
         this.results = results;
         orders = queues.orders;
         this.owners = owners;
         closed = new ClosedOrders(orders, index, owners);
+        readAhead = new ReadAhead(queues);
+        fillOrKill = new FillOrKill(memory, queues, owners);
     }
 
     /** Applies a batch and empties it. */
@@ -85,9 +90,12 @@ final class Matcher {
         closed.release();
         int next = owners.oldest(item.request.account, item.book);
         int newest = orders.older(next);
-        for (int order = Orders.NONE; order != newest; ) {
+        for (int order = Orders.NONE, walked = 0; order != newest; walked++) {
             order = next;
             next = orders.newer(order);
+            if (walked % ReadAhead.STRIDE == 0) {
+                readAhead.ring(order, newest);
+            }
             if (orders.account(order) == item.request.account && orders.book(order) == item.book) {
                 cancel(order, index.bucket(orders.shortName(order)));
             }
@@ -109,19 +117,22 @@ final class Matcher {
         boolean rests = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST;
         if (queues.books.bestBound(makers) <= limit) {
             boolean mayTrade = request.tif == TimeInForce.FOK
-                    ? FillOrKill.canFill(queues, makers, limit, request)
+                    ? fillOrKill.canFill(makers, limit, request)
                     : request.tif != TimeInForce.POST;
-            for (int maker; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; ) {
+            for (int maker, fills = 0; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; fills++) {
                 if (!mayTrade || orders.account(maker) == request.account) {
                     rests = false;
                     break;
+                }
+                if (fills % ReadAhead.STRIDE == Leaves.SLOTS) {
+                    readAhead.front(makers);
                 }
                 open -= fill(request, maker, open);
             }
         }
         if (open > 0 && rests) {
             int order = orders.create(request.account, request.number, side, open);
-            queues.add(side, Books.key(side, request.price), order, item.level, item.leaf());
+            queues.add(side, Books.key(side, request.price), order, item.leaf());
             index.add(item.bucket, order);
             owners.add(item.pile, order);
         } else if (open > 0) {
@@ -135,7 +146,7 @@ final class Matcher {
         long best = leaf == Queues.NO_LEAF ? Books.NO_KEY : queues.leaves.key(leaf, 0);
         queues.books.setBestBound(side, best);
         result.price = Books.price(side, best);
-        return best <= limit ? queues.levels.first(queues.leaves.order(leaf, 0)) : Orders.NONE;
+        return best <= limit ? queues.leaves.order(leaf, 0) : Orders.NONE;
     }
 
     private long fill(Request taker, int maker, long wanted) {
@@ -146,7 +157,7 @@ final class Matcher {
         result.makerRequest = orders.request(maker);
         emit(Result.Kind.FILL, taker.number, lots);
         if (lots == offered) {
-            queues.remove(maker);
+            queues.takeOut(maker);
             closed.add(maker, index.bucket(orders.shortName(maker)));
         } else {
             queues.reduce(maker, lots);

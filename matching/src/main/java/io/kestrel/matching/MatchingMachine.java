@@ -38,7 +38,7 @@ public final class MatchingMachine implements Machine {
     public MatchingMachine(int group, Outboxes outboxes) {
         this.group = group;
         receipts = outboxes.named(Streams.receipts(group));
-        matcher = new Matcher(queues, index, owners, outboxes.named(Streams.results(group)));
+        matcher = new Matcher(memory, queues, index, owners, outboxes.named(Streams.results(group)));
     }
 
     @Override

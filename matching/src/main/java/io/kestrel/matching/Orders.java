@@ -26,8 +26,6 @@ final class Orders {
     private static final int NEXT_IN_BUCKET = 5;
     private static final int OLDER = 6;
     private static final int NEWER = 7;
-    private static final int AHEAD = 8;
-    private static final int BEHIND = 9;
 
     private static final int WIDE_REQUEST = 0;
     private static final int WIDE_QUANTITY = 1;
@@ -36,7 +34,7 @@ final class Orders {
     private final Pool wide;
 
     Orders(Memory memory) {
-        records = new Pool(memory, 5);
+        records = new Pool(memory, 4);
         wide = new Pool(memory, 2);
     }
 
@@ -166,22 +164,6 @@ final class Orders {
 
     void setNewer(int order, int newer) {
         putInt(records.edit(order), NEWER, newer);
-    }
-
-    int ahead(int order) {
-        return getInt(records.view(order), AHEAD);
-    }
-
-    void setAhead(int order, int other) {
-        putInt(records.edit(order), AHEAD, other);
-    }
-
-    int behind(int order) {
-        return getInt(records.view(order), BEHIND);
-    }
-
-    void setBehind(int order, int other) {
-        putInt(records.edit(order), BEHIND, other);
     }
 
     boolean isInRing(int order) {

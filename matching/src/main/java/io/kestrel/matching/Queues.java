@@ -17,18 +17,18 @@ final class Queues {
 
     final Books books;
     final Orders orders;
-    final Levels levels;
     final Leaves leaves;
     final Branches branches;
+    final Depth depth;
 
     private int batch;
 
     Queues(Memory memory) {
         books = new Books(memory);
         orders = new Orders(memory);
-        levels = new Levels(memory, orders);
-        leaves = new Leaves(memory, levels);
+        leaves = new Leaves(memory, orders);
         branches = new Branches(memory, leaves);
+        depth = new Depth(memory, orders, leaves, branches);
     }
 
     /** Leaves that are looked up from now on may be given to {@link #add}, until the next batch. */
@@ -62,16 +62,7 @@ final class Queues {
     }
 
     /** {@code earlierLeaf} is what {@link #leafFor} gave for this key earlier in the batch, or none. */
-    void add(int side, long key, int order, int likelyLevel, int earlierLeaf) {
-        int level = levels.is(likelyLevel, side, key) ? likelyLevel : levels.find(side, key);
-        if (level == Pool.NONE) {
-            level = levels.create(side, key);
-            addLevel(side, key, level, earlierLeaf);
-        }
-        levels.append(level, order);
-    }
-
-    private void addLevel(int side, long key, int level, int earlierLeaf) {
+    void add(int side, long key, int order, int earlierLeaf) {
         int leaf = earlierLeaf;
         if (leaf == NO_LEAF || leaves.narrowedInBatch(leaf) == batch) {
             leaf = leafFor(side, key);
@@ -80,7 +71,8 @@ final class Queues {
             leaf = newLeaf(side, key);
             books.setRoot(side, -leaf);
         }
-        while (!leaves.add(leaf, key, level)) {
+        depth.forget(leaf);
+        while (!leaves.add(leaf, key, order)) {
             leaf = split(side, leaf, key);
         }
         if (key < books.bestBound(side)) {
@@ -89,21 +81,30 @@ final class Queues {
     }
 
     void reduce(int order, long lots) {
+        depth.forget(Leaves.leafAt(orders.place(order)));
         orders.reduce(order, lots);
     }
 
     void remove(int order) {
-        int level = orders.place(order);
-        if (levels.remove(level, order)) {
-            int place = levels.place(level);
-            levels.free(level);
-            int left = leaves.remove(place);
-            if (left == 0) {
-                dropLeaf(Leaves.leafAt(place));
-            } else if (left == 4 || left == 2) {
-                mergeWithNeighbour(Leaves.leafAt(place));
-            }
+        int leaf = Leaves.leafAt(orders.place(order));
+        int left = takeOut(order);
+        // Looking at the neighbours costs cache misses, so it is done only twice as a leaf empties.
+        if (left == 4 || left == 2) {
+            mergeWithNeighbour(leaf);
         }
+    }
+
+    /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
+    int takeOut(int order) {
+        int place = orders.place(order);
+        int leaf = Leaves.leafAt(place);
+        orders.setPlace(order, 0);
+        depth.forget(leaf);
+        int left = leaves.remove(place);
+        if (left == 0) {
+            dropLeaf(leaf);
+        }
+        return left;
     }
 
     private int firstLeafUnder(int from) {
@@ -172,6 +173,7 @@ final class Queues {
         if (leaves.count(left) + leaves.count(right) > MAX_MERGED || leaves.floorOf(left) != leaves.floorOf(right)) {
             return false;
         }
+        depth.forget(left);
         leaves.move(right, 0, left);
         dropLeaf(right);
         return true;

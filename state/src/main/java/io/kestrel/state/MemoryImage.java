@@ -21,14 +21,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class MemoryImage implements Image {
     private static final int FORMAT_VERSION = 1;
-    private static final int LINE_WORDS = 256;
+    private static final int LINE_WORDS = 8;
     private static final int ARRAY_HEAD_BYTES = Integer.BYTES + 2 * Long.BYTES;
     private static final int RUN_HEAD_BYTES = 2 * Short.BYTES + Integer.BYTES;
     private static final int LINE_RUN_BYTES = RUN_HEAD_BYTES + LINE_WORDS * Long.BYTES;
     private static final int MAX_RUN_WORDS = 8192;
 
     /** The least room that a chunk has, so a piece always fits in one. */
-    private static final int PIECE_BYTES = LINE_RUN_BYTES;
+    private static final int PIECE_BYTES = 4096;
 
     private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
     private final ArrayDeque<Part> unswept = new ArrayDeque<>();
