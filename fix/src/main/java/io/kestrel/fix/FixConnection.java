@@ -36,6 +36,8 @@ final class FixConnection extends TextConnection<String> {
     static final int CANCEL_ON_DISCONNECT = 8013;
 
     private static final long TICK_NS = 200_000_000;
+    /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
+    private static final int LAST_SEQUENCE = 2_000_000_000;
 
     private final Worker setUp;
     private final Report report = new Report();
@@ -155,6 +157,9 @@ final class FixConnection extends TextConnection<String> {
         Outbox outbox = conversation().outbox;
         outbox.release(session()::submit, this::writeText);
         conversation().work(server.loop().nanoTime(), this::serveSoon);
+        if (conversation().store.getNextSenderMsgSeqNum() > LAST_SEQUENCE) {
+            outbox.disconnect();
+        }
         if (outbox.isDisconnected() && outbox.isEmpty()) {
             end(CloseCause.SILENT, "the FIX session has logged out or timed out");
         }
