@@ -25,6 +25,7 @@
     <module>ledger</module>
     <module>kafka</module>
     <module>operations</module>
+    <module>monitoring</module>
     <module>lab</module>
     <module>simulator</module>
     <module>cli</module>

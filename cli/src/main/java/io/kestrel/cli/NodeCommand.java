@@ -7,6 +7,9 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.kafka.KafkaEndpoints;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.monitoring.Endpoints;
+import io.kestrel.monitoring.Probes;
+import io.kestrel.monitoring.WebServer;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Host;
@@ -21,6 +24,8 @@ import io.kestrel.stream.BusAccess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -67,36 +72,46 @@ final class NodeCommand extends ClusterCommand {
         ClusterConfig config = cluster.config();
         try (FileDisk disk = FileDisk.lock(config.node(name).dataDir())) {
             SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
+            Node node;
             if (config.kafka().isEmpty()) {
-                loop.call(() -> new Node(loop, config, name, key, disk, witness));
+                node = loop.call(() -> new Node(loop, config, name, key, disk, witness));
             } else {
                 Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
                 BusAccess kafka = new KafkaEndpoints(cluster.kafka(), margin, loop, loop::log);
-                loop.call(() -> new Node(loop, config, name, key, disk, witness, kafka));
+                node = loop.call(() -> new Node(loop, config, name, key, disk, witness, kafka));
             }
-            loop.awaitEnd();
+            serve(cluster, loop, new Probes().add(loop, node::measure), node::refuses);
         }
     }
 
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */
-    private void runGateway(Cluster cluster, EventLoop first, Key key) {
+    private void runGateway(Cluster cluster, EventLoop first, Key key) throws IOException {
         ClusterConfig config = cluster.config();
         int neighbours = config.nodesBeside(config.node(name));
         long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
+        Probes probes = new Probes();
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
-            loop.call(() -> new Gateway(loop, config, name, key));
+            probes.add(
+                    loop, loop.call(() -> new Gateway(loop, config, name, key)).sessions()::measure);
         }
-        TextPorts.open(first, cluster, config.node(name), key);
-        first.awaitEnd();
+        TextPorts.open(first, cluster, config.node(name), key, probes);
+        serve(cluster, first, probes, revoked -> false);
     }
 
-    private void runLedger(Cluster cluster, EventLoop loop) {
+    private void runLedger(Cluster cluster, EventLoop loop) throws IOException {
         Key key = cluster.key(LEDGER_KEY);
         try (Connections connections = new Connections(key, cluster.secrets().clientTls());
                 Bus bus = cluster.busOver(connections)) {
-            loop.call(() -> new Ledger(loop, cluster.config(), name, bus));
-            loop.awaitEnd();
+            Ledger ledger = loop.call(() -> new Ledger(loop, cluster.config(), name, bus));
+            serve(cluster, loop, new Probes().add(loop, ledger::measure), revoked -> false);
         }
+    }
+
+    /** Serves the HTTP port until the loop ends. */
+    private void serve(Cluster cluster, EventLoop loop, Probes probes, Predicate<Identity> revoked) throws IOException {
+        Optional<WebServer> http = Endpoints.open(cluster, cluster.config().node(name), probes, revoked);
+        loop.awaitEnd();
+        http.ifPresent(WebServer::close);
     }
 }

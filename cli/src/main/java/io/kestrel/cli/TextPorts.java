@@ -4,6 +4,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.fix.FixServer;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.text.TextServer;
+import io.kestrel.monitoring.Probes;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
@@ -16,7 +17,7 @@ final class TextPorts {
     private TextPorts() {}
 
     /** Opens those that the node has. */
-    static void open(EventLoop first, Cluster cluster, NodeConfig node, Key nodeKey) {
+    static void open(EventLoop first, Cluster cluster, NodeConfig node, Key nodeKey, Probes probes) {
         if (node.ports().fix() == 0 && node.ports().webSocket() == 0) {
             return;
         }
@@ -25,6 +26,7 @@ final class TextPorts {
             Tls tls = cluster.secrets().nodeTls(node);
             Sessions sessions = new Sessions(loop, cluster.config(), nodeKey);
             loop.add(sessions::poll);
+            probes.add(loop, sessions::measure);
             TextServer server = new TextServer(loop, cluster.secrets().keys(), sessions);
             String host = node.address().host();
             if (node.ports().fix() != 0) {

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int FIRST_PORT = Integer.parseInt(System.getenv().getOrDefault("KESTREL_TEST_PORT", "21600"));
-    private static final int BLOCK_PORTS = 40;
-    private static final int BLOCKS = 10;
+    private static final int BLOCK_PORTS = 80;
+    private static final int BLOCKS = 5;
 
     private final Path dir;
     private final ServerSocket reservation = reserveBlock();

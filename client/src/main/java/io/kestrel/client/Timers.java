@@ -23,6 +23,10 @@ public final class Timers {
         timers.add(new Timer(dueNs, count++, action));
     }
 
+    public int size() {
+        return timers.size();
+    }
+
     /** Returns whether more may be due. */
     public boolean poll(long nowNs) {
         for (int run = 0; ; run++) {

@@ -27,13 +27,17 @@ public record NodeConfig(
     }
 
     /** Further ports on the node's host, each 0 if its service is off. Only a gateway has FIX and WebSocket. */
-    public record Ports(int fix, int webSocket) {
-        public static final Ports NONE = new Ports(0, 0);
+    public record Ports(int fix, int webSocket, int http) {
+        public static final Ports NONE = new Ports(0, 0, 0);
+
+        public Ports withHttp(int port) {
+            return new Ports(fix, webSocket, port);
+        }
     }
 
     /** Everywhere that the node listens. */
     public List<Address> addresses() {
-        return IntStream.of(address.port(), ports.fix(), ports.webSocket())
+        return IntStream.of(address.port(), ports.fix(), ports.webSocket(), ports.http())
                 .filter(port -> port != 0)
                 .mapToObj(port -> new Address(address.host(), port))
                 .toList();

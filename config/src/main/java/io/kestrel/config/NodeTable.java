@@ -15,7 +15,16 @@ final class NodeTable {
     private NodeTable() {}
 
     static NodeConfig read(Section section) {
-        section.allowing("name", "group", "address", "data_dir", "heap_mib", "jdbc_url", "fix_port", "websocket_port");
+        section.allowing(
+                "name",
+                "group",
+                "address",
+                "data_dir",
+                "heap_mib",
+                "jdbc_url",
+                "fix_port",
+                "websocket_port",
+                "http_port");
         String name = section.text("name");
         if (!Streams.isValidName(name)) {
             throw section.error("name", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
@@ -37,7 +46,8 @@ final class NodeTable {
                 (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
                 section.text("jdbc_url", ""),
                 new NodeConfig.Ports(
-                        gatewayPort(section, "fix_port", group), gatewayPort(section, "websocket_port", group)));
+                        gatewayPort(section, "fix_port", group), gatewayPort(section, "websocket_port", group), (int)
+                                section.number("http_port", 0, 65_535, 0)));
     }
 
     private static int gatewayPort(Section section, String key, String group) {
@@ -72,6 +82,7 @@ final class NodeTable {
                                 + node.address().port())
                 + ClusterFile.line("data_dir", dataDir.toString())
                 + "heap_mib = " + node.heapMib() + "\n"
+                + portLine("http_port", node.ports().http())
                 + portLine("fix_port", node.ports().fix())
                 + portLine("websocket_port", node.ports().webSocket())
                 + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()));

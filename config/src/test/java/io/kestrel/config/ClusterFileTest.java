@@ -57,7 +57,7 @@ class ClusterFileTest {
     void addingAndRemovingANodeKeepsTheRestOfTheText() {
         String text = "# Ask Alice first.\n" + TEXT;
         var node = new NodeConfig("gateway-1", "gateway", new Address("127.0.0.1", 7003), Path.of("/srv/gateway"))
-                .withPorts(new NodeConfig.Ports(7004, 7005));
+                .withPorts(new NodeConfig.Ports(7004, 7005, 7006));
 
         String grown = ClusterFile.withNode(text, node, Path.of("/etc/kestrel"));
 

@@ -14,6 +14,8 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,6 +64,15 @@ public final class Ledger {
         });
         return new NodeStatus(
                 name, "serving", 0, "", String.join("; ", troubles), List.of(), 0, 0, 0, 0, 0, List.of(), cursors);
+    }
+
+    public void measure(Readings out) {
+        out.add(Metric.QUEUE_ITEMS, "audits", queuedAudits);
+        progress.forEach((stream, now) -> {
+            out.readyIf(now.trouble().isEmpty());
+            out.add(Metric.STREAM_RECEIVED_ID, stream, now.cursor().id());
+            out.add(Metric.STREAM_STUCK, stream, !now.trouble().isEmpty());
+        });
     }
 
     private void keepPosting(String stream, Worker worker, Poster poster) {

@@ -20,6 +20,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.replication.Replica;
 import io.kestrel.replication.Settings;
 import io.kestrel.stream.Buffers;
@@ -50,6 +51,7 @@ public final class Node implements Link.Listener {
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
     private NodeMessage.Leadership announced = new NodeMessage.Leadership(0, false, List.of());
     private int revocationsEnforced;
+    private volatile Set<Identity> refused = Set.of();
 
     /** A node that uses the built-in bus. */
     public Node(Platform platform, ClusterConfig config, String name, Key key, Disk disk, Scratchpad witness)
@@ -95,6 +97,15 @@ public final class Node implements Link.Listener {
                 parts.host().digest(),
                 routes.outputs(),
                 parts.host().inputs());
+    }
+
+    public void measure(Readings readings) {
+        NodeMetrics.measure(parts, routes, status(), sessions.values(), readings);
+    }
+
+    /** Whether this group has revoked a key. Any thread may ask. */
+    public boolean refuses(Identity key) {
+        return refused.contains(key);
     }
 
     /** The state machine, for reading on the loop. It is replaced when a snapshot is installed. */
@@ -174,6 +185,7 @@ public final class Node implements Link.Listener {
         Set<Identity> revoked = parts.host().revoked();
         if (revoked.size() != revocationsEnforced) {
             revocationsEnforced = revoked.size();
+            refused = Set.copyOf(revoked);
             sessions.keySet().stream()
                     .filter(link -> revoked.contains(link.identity()))
                     .forEach(Link::close);

@@ -62,15 +62,15 @@ public final class Certificates {
                 new Authority.Pem(Files.readString(authority()), Secrets.readPrivate(folder.resolve("authority.key"))));
     }
 
-    private Path authority() {
+    public Path authority() {
         return folder.resolve("authority.pem");
     }
 
-    private Path certificateOf(NodeConfig node) {
+    public Path certificateOf(NodeConfig node) {
         return folder.resolve("nodes/" + node.name() + ".pem");
     }
 
-    private Path privateKeyOf(NodeConfig node) {
+    public Path privateKeyOf(NodeConfig node) {
         return folder.resolve("nodes/" + node.name() + ".key");
     }
 

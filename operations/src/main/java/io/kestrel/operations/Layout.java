@@ -143,7 +143,7 @@ public final class Layout {
             groupByName.put("gateway-" + i, NodeConfig.GATEWAY);
         }
         groupByName.put("ledger-1", NodeConfig.LEDGER);
-        within("--port", port, 1, 65_536 - groupByName.size() - 2 * gatewayCount());
+        within("--port", port, 1, 65_536 - 2 * groupByName.size() - 2 * gatewayCount());
 
         List<NodeConfig> nodes = new ArrayList<>();
         int heapMib = heapMib(groupByName.size());
@@ -157,9 +157,12 @@ public final class Layout {
         int nextPort = port + nodes.size();
         for (int i = 0; i < nodes.size(); i++) {
             if (nodes.get(i).group().equals(NodeConfig.GATEWAY)) {
-                nodes.set(i, nodes.get(i).withPorts(new NodeConfig.Ports(nextPort, nextPort + 1)));
+                nodes.set(i, nodes.get(i).withPorts(new NodeConfig.Ports(nextPort, nextPort + 1, 0)));
                 nextPort += 2;
             }
+        }
+        for (int i = 0; i < nodes.size(); i++) {
+            nodes.set(i, nodes.get(i).withPorts(nodes.get(i).ports().withHttp(nextPort++)));
         }
         return new ClusterConfig(
                 UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes, tlsOnLoopback);

@@ -88,7 +88,13 @@ public final class Membership {
             // The folder of a member that was removed is left for the operator, and never reused.
             if (!names.contains(name) && !Files.exists(dataDir)) {
                 NodeConfig joiner = new NodeConfig(
-                        name, group, new Address(model.address().host(), ++port), dataDir, model.heapMib(), "");
+                        name,
+                        group,
+                        new Address(model.address().host(), ++port),
+                        dataDir,
+                        model.heapMib(),
+                        "",
+                        NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : ++port));
                 Ports.requireFree(joiner);
                 text = ClusterFile.withNode(
                         text, joiner, requireNonNull(cluster.file().getParent()));

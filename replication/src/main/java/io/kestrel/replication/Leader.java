@@ -1,6 +1,8 @@
 package io.kestrel.replication;
 
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -193,6 +195,13 @@ final class Leader implements Role {
                 .forEach(replica.peers::locate);
         appendMembers(members);
         return "";
+    }
+
+    void measure(Readings out) {
+        out.add(Metric.QUEUE_ITEMS, "confirmations", confirmations.size());
+        for (Progress follower : followers.values()) {
+            out.add(Metric.FOLLOWER_LAG_BYTES, follower.name, log.bytesAfter(follower.syncedIndex));
+        }
     }
 
     private boolean isHealthy(Progress follower) {

@@ -9,6 +9,7 @@ import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.metrics.Readings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Replica {
     final Applier applier;
 
     private final Voter voter;
+    private final ReplicaMetrics metrics = new ReplicaMetrics();
     private final Map<Link, String> callers = new HashMap<>();
     private Role role;
     private int leaderlessTerms;
@@ -211,6 +213,10 @@ public final class Replica {
                 inputs);
     }
 
+    public void measure(Readings out) {
+        metrics.measure(this, out);
+    }
+
     private String explain(String leader, String trouble) {
         if (isDiskStuck(platform.nanoTime())) {
             return "its disk, which is stuck";
@@ -318,6 +324,7 @@ public final class Replica {
     }
 
     void campaign(boolean skipPreVote) {
+        metrics.campaigns++;
         Candidate candidate = new Candidate(this);
         role = candidate;
         if (skipPreVote) {
@@ -330,6 +337,7 @@ public final class Replica {
         if (!store.isAdmitted()) {
             store.admit(name());
         }
+        metrics.electionsWon++;
         role = new Leader(this, unanimous);
         onLeaderFound();
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
+import io.kestrel.protocol.metrics.Durations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class Store {
     private record Piece(String file, boolean first, ByteBuffer bytes) {}
 
     final Log log;
+    final Durations syncTimes = new Durations();
 
     private final Platform platform;
     private final Disk disk;
@@ -151,6 +153,7 @@ final class Store {
         flushedSerial = next.serial();
         worker.run(() -> write(newBallot ? next : null, pieces), () -> {
             syncing = false;
+            syncTimes.record(platform.nanoTime() - syncStartNs);
             syncedBallot = next;
             syncedIndex = syncingIndex;
             syncedSerial = nextSerial;

@@ -37,6 +37,11 @@ public final class Proposer implements Host.Observer {
         }
     }
 
+    /** How many commands are proposed and not yet applied. */
+    public int waiting() {
+        return waiters.size();
+    }
+
     /** Another leader may put other commands at these indexes. */
     public void forget() {
         waiters.clear();

@@ -49,6 +49,10 @@ final class CatchUp {
         return started;
     }
 
+    int waiting() {
+        return waiting.size();
+    }
+
     /** The stream is known to be trimmed at least this far. */
     long trimmedId() {
         return trimmedId;

@@ -29,6 +29,11 @@ public final class Session {
     @Nullable
     Session older;
 
+    /** The ends of the list of its requests that are being timed. */
+    Traffic.@Nullable Sample oldestSample;
+
+    Traffic.@Nullable Sample newestSample;
+
     private final Sessions sessions;
     private final Identity identity;
     private final TraderMessage.Logon logon;
@@ -81,6 +86,7 @@ public final class Session {
         if (closed) {
             return;
         }
+        sessions.traffic.onRequest(this, request.number);
         if (lane == null) {
             close(CloseCause.MALFORMED, "a request came before the logon was answered");
         } else if (request.account != account) {
@@ -117,6 +123,7 @@ public final class Session {
         }
         closed = true;
 
+        sessions.traffic.onClose(this, cause);
         sessions.placement.forget(this);
         if (lane != null) {
             lane.close();
@@ -190,6 +197,9 @@ public final class Session {
             return;
         }
         Report report = reader.decode();
+        if (delivery != null) {
+            sessions.traffic.onReport(this, report);
+        }
         switch (report.kind) {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {

@@ -6,6 +6,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ public final class Sessions {
 
     final Platform platform;
     final Placement placement;
+    final Traffic traffic;
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
@@ -27,6 +30,7 @@ public final class Sessions {
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
+        this.traffic = new Traffic(platform);
         for (int number = 1; number <= config.groups("oms"); number++) {
             groups.add(new OmsGroup(platform, config, number, nodeKey));
         }
@@ -37,6 +41,7 @@ public final class Sessions {
     public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port) {
 
         Session session = new Session(this, identity, logon, port);
+        traffic.onOpen();
         // Later, so that a port is never called before it knows its session.
         timers.at(platform.nanoTime(), session::start);
         return session;
@@ -57,6 +62,18 @@ public final class Sessions {
                 .filter(group -> !group.submitter.hasLeader())
                 .map(OmsGroup::describe)
                 .collect(Collectors.joining("; "));
+    }
+
+    /** One group without a leader must not take the gateway away from the other groups' traders, so it stays ready. */
+    public void measure(Readings out) {
+        out.readyIf(groups.stream().anyMatch(group -> group.submitter.hasLeader()));
+        out.add(Metric.QUEUE_ITEMS, "timers", timers.size());
+        out.add(Metric.QUEUE_ITEMS, "slow_readers", longQueues);
+        traffic.measure(out);
+        for (OmsGroup group : groups) {
+            group.submitter.measure(out);
+            out.add(Metric.QUEUE_ITEMS, "catching_up", group.catchUp.waiting());
+        }
     }
 
     /** Sends what the sessions were given in this cycle, and returns whether work is left. */

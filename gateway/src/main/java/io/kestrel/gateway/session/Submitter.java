@@ -8,6 +8,8 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -58,6 +60,13 @@ final class Submitter implements GroupLink.Listener {
 
     String describe() {
         return link.describe();
+    }
+
+    void measure(Readings out) {
+        out.add(Metric.QUEUE_BYTES, "submitted", unconfirmedBytes);
+        out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes);
+        out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
+        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size());
     }
 
     Lane lane(long session, TraderPort port) {

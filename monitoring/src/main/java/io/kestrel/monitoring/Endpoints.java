@@ -1,0 +1,107 @@
+package io.kestrel.monitoring;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.metrics.Readings;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's {@code /metrics}, {@code /health} and {@code /ready}. In a cluster that uses TLS they are encrypted, and
+ * the metrics need a key. The other two give one word to anyone.
+ */
+public final class Endpoints {
+    private static final String BEARER = "Bearer ";
+    private static final Set<Scope> READERS = Set.of(Scope.READ, Scope.ADMIN);
+
+    private final NodeConfig node;
+    private final Probes probes;
+    private final @Nullable Keys keys;
+    private final Predicate<Identity> revoked;
+    private @Nullable MetricsHandler metrics;
+
+    private Endpoints(NodeConfig node, Probes probes, @Nullable Keys keys, Predicate<Identity> revoked) {
+        this.node = node;
+        this.probes = probes;
+        this.keys = keys;
+        this.revoked = revoked;
+    }
+
+    /** Serves the node's HTTP port, if it has one. {@code revoked} is called on any thread. */
+    public static Optional<WebServer> open(Cluster cluster, NodeConfig node, Probes probes, Predicate<Identity> revoked)
+            throws IOException {
+        if (node.ports().http() == 0) {
+            return Optional.empty();
+        }
+        boolean guarded = cluster.config().usesTls();
+        var pages = new Endpoints(node, probes, guarded ? cluster.secrets().keys() : null, revoked);
+        return Optional.of(new WebServer(
+                new Address(node.address().host(), node.ports().http()),
+                guarded ? Https.serving(cluster.secrets().certificates(), node) : null,
+                Map.of("/metrics", pages::metrics, "/health", pages::health, "/ready", pages::ready)));
+    }
+
+    /** Where a node serves one of these pages. */
+    public static String url(ClusterConfig config, NodeConfig node, String path) {
+        String host = node.address().host();
+        return (config.usesTls() ? "https://" : "http://") + (host.contains(":") ? "[" + host + "]" : host) + ":"
+                + node.ports().http() + path;
+    }
+
+    private void health(HttpExchange exchange) throws IOException {
+        boolean healthy = probes.read().isPresent();
+        WebServer.sendLine(exchange, healthy ? 200 : 503, healthy ? "healthy" : "stuck");
+    }
+
+    private void ready(HttpExchange exchange) throws IOException {
+        boolean ready = probes.read().filter(Readings::isReady).isPresent();
+        WebServer.sendLine(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
+    }
+
+    private void metrics(HttpExchange exchange) throws IOException {
+        String objection = objection(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (objection.isEmpty()) {
+            handler().handle(exchange);
+        } else {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            WebServer.sendLine(exchange, 401, objection);
+        }
+    }
+
+    private String objection(@Nullable String authorization) {
+        if (keys == null) {
+            return "";
+        }
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return "send a read key as a bearer token";
+        }
+        try {
+            Identity caller = keys.verify(authorization.substring(BEARER.length()));
+            return !READERS.contains(caller.scope())
+                    ? "this needs a read or admin key"
+                    : revoked.test(caller) ? "the key is revoked" : "";
+        } catch (MalformedException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    /** Made at the first scrape, so that a restart does not wait for the library to load. */
+    private synchronized MetricsHandler handler() {
+        if (metrics == null) {
+            metrics = new MetricsHandler(Exposition.registry(node, probes));
+        }
+        return metrics;
+    }
+}

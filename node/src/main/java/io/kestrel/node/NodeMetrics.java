@@ -1,0 +1,82 @@
+package io.kestrel.node;
+
+import io.kestrel.oms.OmsMachine;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
+import java.util.Collection;
+import java.util.List;
+
+/** Reads the metrics of a replica's streams, connections and state machine. */
+@SuppressWarnings("EnumOrdinal") // Pressure is shown as its rank.
+final class NodeMetrics {
+    private static final List<String> ROLES = List.of("leader", "follower", "candidate", "recovering");
+
+    private NodeMetrics() {}
+
+    static void measure(Parts parts, Routes routes, NodeStatus status, Collection<Session> sessions, Readings out) {
+        for (String role : ROLES) {
+            out.add(Metric.ROLE, role, role.equals(status.role()));
+        }
+        out.readyIf(status.waitingFor().isEmpty());
+        out.add(Metric.DISK_FREE_BYTES, parts.buffers().freeBytes());
+        out.add(Metric.PRESSURE, routes.pressure().ordinal());
+        out.add(Metric.STREAM_BUDGET_BYTES, parts.config().tuning().streamBudgetBytes());
+        out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
+        out.add(Metric.QUEUE_ITEMS, "proposals", parts.proposer().waiting());
+        parts.replica().measure(out);
+        for (NodeStatus.Output stream : status.outputs()) {
+            measure(stream, parts.replica().isLeading(), out);
+            out.add(
+                    Metric.STREAM_PRESSURE,
+                    stream.name(),
+                    routes.pressure(stream.name()).ordinal());
+        }
+        for (NodeStatus.Input stream : status.inputs()) {
+            out.add(Metric.STREAM_RECEIVED_ID, stream.name(), stream.tail().id());
+            out.add(Metric.STREAM_STALE_REFUSALS, stream.name(), stream.staleRefusals());
+        }
+        for (Session session : sessions) {
+            out.add(Metric.CONNECTIONS, session.scope(), 1);
+            out.add(Metric.QUEUE_ITEMS, "subscriptions", session.feeds.size());
+            out.add(Metric.QUEUE_ITEMS, "held_batches", session.batches.size());
+            out.add(Metric.QUEUE_BYTES, "unanswered", session.unansweredBytes);
+            out.add(Metric.QUEUE_BYTES, "to_clients", session.link.queuedBytes());
+        }
+        if (parts.host().machine() instanceof OmsMachine oms) {
+            measure(oms, out);
+        }
+    }
+
+    private static void measure(NodeStatus.Output stream, boolean leading, Readings out) {
+        String name = stream.name();
+        out.add(Metric.STREAM_PRODUCED_ID, name, stream.last().id());
+        out.add(Metric.STREAM_TRIMMED_ID, name, stream.trimmed().id());
+        out.add(Metric.STREAM_HELD_BYTES, name, stream.heldBytes());
+        out.add(Metric.STREAM_DISK_READS, name, stream.diskReads());
+        out.add(Metric.STREAM_PEER_READS, name, stream.peerReads());
+        out.add(Metric.ALARM, "receiver_differs", stream.stuck().contains("ALARM") ? 1 : 0);
+        if (leading) {
+            out.add(Metric.STREAM_PUBLISHED_ID, name, stream.publishedId());
+            out.add(Metric.STREAM_CONSUMED_ID, name, stream.consumedId());
+            out.add(Metric.STREAM_STUCK, name, !stream.stuck().isEmpty());
+        }
+    }
+
+    private static void measure(OmsMachine oms, Readings out) {
+        var venue = (OmsReply.Venue) OmsReply.CODEC.decode(oms.onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue())));
+        out.add(Metric.OPEN_ORDERS, venue.openOrders());
+        out.add(Metric.STRAY_RESULTS, venue.strayResults());
+        out.add(Metric.SKIPPED_ITEMS, venue.skippedItems());
+        out.add(Metric.QUEUE_ITEMS, "awaiting_receipt", venue.awaitingReceipt());
+        out.add(Metric.VENUE_PRESSURE, "0", oms.pressure(0).ordinal());
+        for (int group : oms.matchingGroups()) {
+            out.add(
+                    Metric.VENUE_PRESSURE,
+                    Integer.toString(group),
+                    oms.pressure(group).ordinal());
+        }
+    }
+}

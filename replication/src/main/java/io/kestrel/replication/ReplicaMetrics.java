@@ -1,0 +1,46 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Link;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
+
+/** Counts a replica's elections, and reads the metrics of its log. */
+final class ReplicaMetrics {
+    long campaigns;
+    long electionsWon;
+
+    void measure(Replica replica, Readings out) {
+        long lastIndex = replica.log.lastIndex();
+        long commitIndex = replica.applier.commitIndex();
+        long appliedIndex = replica.applier.appliedIndex();
+        long snapshotIndex = replica.snapshots.valid().index();
+        out.readyIf(!replica.isRecovering() && !replica.applier.isFarBehind());
+        out.add(Metric.TERM, replica.term());
+        out.add(Metric.MEMBERS, replica.members().size());
+        out.add(Metric.CAMPAIGNS, campaigns);
+        out.add(Metric.ELECTIONS_WON, electionsWon);
+        out.add(Metric.LOG_INDEX, "appended", lastIndex);
+        out.add(Metric.LOG_INDEX, "synced", replica.store.syncedIndex());
+        out.add(Metric.LOG_INDEX, "committed", commitIndex);
+        out.add(Metric.LOG_INDEX, "applied", appliedIndex);
+        out.add(Metric.LOG_INDEX, "snapshot", snapshotIndex);
+        out.add(Metric.COMMIT_LAG_ENTRIES, Math.max(0, lastIndex - commitIndex));
+        out.add(Metric.APPLY_LAG_ENTRIES, commitIndex - appliedIndex);
+        out.add(Metric.QUEUE_BYTES, "log_unsynced", replica.log.bytesAfter(replica.store.syncedIndex()));
+        out.add(Metric.QUEUE_BYTES, "log_unapplied", replica.log.bytesAfter(appliedIndex));
+        out.add(Metric.QUEUE_BYTES, "log_since_snapshot", replica.log.bytesAfter(snapshotIndex));
+        out.add(Metric.SYNC_SECONDS, replica.store.syncTimes);
+        out.add(Metric.SYNC_AGE_SECONDS, replica.store.syncAgeNs(replica.platform.nanoTime()));
+        out.add(Metric.ALARM, "disk_stuck", replica.isDiskStuck(replica.platform.nanoTime()));
+        out.add(Metric.ALARM, "log_full", replica.isLogFull());
+        out.add(Metric.ALARM, "divergence", replica.agreement.isDisputed());
+        for (Member member : replica.members()) {
+            Link link = replica.peers.link(member.name());
+            out.add(Metric.QUEUE_BYTES, "to_peers", link == null ? 0 : link.queuedBytes());
+        }
+        if (replica.role() instanceof Leader leader) {
+            leader.measure(out);
+        }
+    }
+}
