@@ -33,12 +33,20 @@ public final class Codec<T> {
 
     private record Shape(BiConsumer<Object, Writer> encoder, Decoder decoder) {}
 
+    /** Reflection generates classes for each accessor that it uses often, so a type is looked at only once. */
+    private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+            return shapeOf(type);
+        }
+    };
+
     private final Class<T> type;
     private final Shape shape;
 
     private Codec(Class<T> type) {
         this.type = type;
-        this.shape = shapeOf(type);
+        this.shape = SHAPES.get(type);
     }
 
     public static <T> Codec<T> of(Class<T> type) {
