@@ -67,8 +67,8 @@ public final class Operator {
         return errand(replica, connection -> connection.read(stream, afterId, lastId, PATIENCE, block -> {}));
     }
 
-    boolean isIdle() {
-        return callers.values().stream().allMatch(caller -> caller.unanswered() == 0);
+    public boolean isIdle() {
+        return errands.isEmpty() && callers.values().stream().allMatch(caller -> caller.unanswered() == 0);
     }
 
     void register(String stream, String consumer) {

@@ -53,6 +53,7 @@ record Operations(Exchange exchange, Targets targets) {
 
     /** Adds back every removed member. */
     void restoreMembers() {
+        exchange.await("no removal is still on its way", exchange.operator()::isIdle);
         for (Group group : exchange.groups()) {
             exchange.await(group.name() + " has all its members", () -> {
                 group.leader()
