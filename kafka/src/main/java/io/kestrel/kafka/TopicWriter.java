@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -18,6 +17,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * stale node stops at the proof. For one thread.
  */
 final class TopicWriter implements AutoCloseable {
-    private static final long COMPLETION_NS = 20_000_000;
     private static final long ASK_AGAIN_NS = 200_000;
 
     private final Brokers brokers;
@@ -124,30 +123,26 @@ final class TopicWriter implements AutoCloseable {
                 return;
             }
             producer.commitTransaction();
+            awaitCompletion();
             session.onCommitted(blocks, tail, endOffset);
             // The commit's marker takes one offset.
             nextOffset = endOffset + 1;
-            long pauseUs = Long.getLong("kestrel.pause", -1);
-            if (pauseUs < 0) {
-                awaitCompletion();
-            }
-            TimeUnit.MICROSECONDS.sleep(pauseUs);
         }
     }
 
     /**
-     * A commit returns before the coordinator has finished with it, and a broker that gets the next transaction's
-     * records too early sits on them for 20 ms by default. Asking is quicker.
+     * A commit returns before the coordinator has finished with it. Until then readers cannot see it, and a broker that
+     * gets the next transaction's records sits on them, for 20 ms by default. Asking is quicker.
      */
     private void awaitCompletion() {
         String id = brokers.settings().name(stream);
-        long deadlineNs = System.nanoTime() + COMPLETION_NS;
-        while (System.nanoTime() - deadlineNs < 0
-                && Brokers.await(brokers.admin()
-                                        .describeTransactions(List.of(id))
-                                        .description(id))
-                                .state()
-                        == TransactionState.PREPARE_COMMIT) {
+        long deadlineNs = System.nanoTime() + KafkaSettings.STEP.toNanos();
+        while (Brokers.await(brokers.admin().describeTransactions(List.of(id)).description(id))
+                        .state()
+                == TransactionState.PREPARE_COMMIT) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new TimeoutException("the last commit to " + partition.topic() + " has not completed");
+            }
             LockSupport.parkNanos(ASK_AGAIN_NS);
         }
     }
