@@ -79,6 +79,7 @@ public final class Kestrel {
             PlayerCommand.class,
             CheckCommand.class,
             VerifyCommand.class,
+            DrillCommand.class,
             SimulateCommand.class,
             BenchBookCommand.class,
             BenchLogCommand.class,

@@ -46,6 +46,8 @@ public final class Trial {
     private Script script = scene -> {};
     private int threads;
     private Duration warmUp = Duration.ZERO;
+
+    private boolean endsWithScript;
     private @Nullable Path recordFolder;
 
     /**
@@ -82,6 +84,12 @@ public final class Trial {
     /** The script must leave every node running. The trial waits for it, also after the tape has ended. */
     public Trial script(Script faults) {
         script = faults;
+        return this;
+    }
+
+    /** Cuts the tape short once the script has returned. */
+    public Trial endWithScript() {
+        endsWithScript = true;
         return this;
     }
 
@@ -185,6 +193,11 @@ public final class Trial {
             if (!scratch.isClosing()) {
                 log.accept("Note: " + warning);
             }
+        }
+
+        @Override
+        public boolean hasSeenEnough() {
+            return endsWithScript && scriptEnd.isDone();
         }
 
         @Override

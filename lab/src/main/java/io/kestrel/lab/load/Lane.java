@@ -105,7 +105,8 @@ final class Lane implements DutyCycle {
     private boolean sendWhatIsDue(long nowNs) {
         long startNs = scoreboard.startNs();
         long nowUs = Math.floorDiv(nowNs - startNs, NS_PER_US);
-        for (int sent = 0; nextRow < tape.rows(); sent++) {
+        long endUs = scoreboard.endUs();
+        for (int sent = 0; nextRow < tape.rows() && tape.dueUs(nextRow) < endUs; sent++) {
             long dueUs = tape.dueUs(nextRow);
             if (dueUs > nowUs) {
                 wakeAt(startNs + dueUs * NS_PER_US, nowNs);

@@ -31,6 +31,9 @@ public final class Load {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final long REPORT_EVERY_US = 1_000_000;
 
+    /** Time for a new end to reach the scoreboard before any lane has passed it. */
+    private static final long CUT_AHEAD_US = 2_000_000;
+
     /**
      * How to play.
      *
@@ -59,6 +62,11 @@ public final class Load {
         /** Trouble that does not end the load. This may come on any thread. */
         default void onWarning(String warning) {
             System.err.println("kestrel: " + warning);
+        }
+
+        /** Whether to end early. The tape itself is then cut, a moment ahead. Not for shares, or playing in order. */
+        default boolean hasSeenEnough() {
+            return false;
         }
     }
 
@@ -114,7 +122,7 @@ public final class Load {
                     recorder.start();
                 }
                 load.connect(accounts.length);
-                load.trade();
+                load.trade(tape);
                 if (share.of() > 1 && share.isFirst()) {
                     load.awaitOtherShares(office, requestsBefore + tape.rows(), tape.lengthUs());
                 }
@@ -124,7 +132,7 @@ public final class Load {
             players.complaint().lines().forEach(observer::onWarning);
             Waits lag = players.finish(record.answers());
             if (recording) {
-                office.readBalances(holdings, record.balances());
+                office.readBalances(Holdings.on(tape), record.balances());
             }
             return new Played(record, progress, lag);
         }
@@ -138,7 +146,7 @@ public final class Load {
         });
     }
 
-    private void trade() throws IOException {
+    private void trade(Tape tape) throws IOException {
         Duration lead = options.share()
                 .start()
                 .map(start -> Duration.between(Instant.now(), start))
@@ -154,7 +162,11 @@ public final class Load {
         long requests = players.requests();
         await(() -> {
             Progress now = progress();
-            if (now.answered() >= requests) {
+            if (!isCut() && observer.hasSeenEnough()) {
+                scoreboard.endAt(now.tapeUs() + CUT_AHEAD_US);
+                tape.endAt(scoreboard.endUs());
+            }
+            if (now.answered() >= Math.min(requests, tape.rows())) {
                 return "";
             }
             // A gap in the tape is no stall.
@@ -163,6 +175,10 @@ public final class Load {
                     ? "the request due after " + now.tapeUs() + " us"
                     : "an answer after " + now.answered() + " of " + requests;
         });
+    }
+
+    private boolean isCut() {
+        return scoreboard.endUs() != Long.MAX_VALUE;
     }
 
     private void awaitOtherShares(BackOffice office, long requests, long lengthUs) throws IOException {

@@ -25,6 +25,7 @@ final class Scoreboard {
     private static final int START_NS = 8;
     private static final int TURN = 16;
     private static final int WARM_UP_US = 24;
+    private static final int END_US = 32;
 
     private final UnsafeBuffer memory;
     private final int lanes;
@@ -53,6 +54,16 @@ final class Scoreboard {
 
     long warmUpUs() {
         return memory.getLong(WARM_UP_US);
+    }
+
+    /** Requests that are due from this time on the tape's clock are not sent. */
+    long endUs() {
+        long endUs = memory.getLongVolatile(END_US);
+        return endUs == 0 ? Long.MAX_VALUE : endUs;
+    }
+
+    void endAt(long tapeUs) {
+        memory.putLongVolatile(END_US, tapeUs);
     }
 
     /** When playing in order: how many runs of one account's requests have been wholly answered. */

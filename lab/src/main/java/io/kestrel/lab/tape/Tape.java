@@ -90,6 +90,13 @@ public final class Tape {
         return rows == 0 ? 0 : dueUs(rows - 1);
     }
 
+    /** Drops the requests that are due at {@code endUs} or later. */
+    public void endAt(long endUs) {
+        while (rows > 0 && dueUs(rows - 1) >= endUs) {
+            rows--;
+        }
+    }
+
     /** Hands the tape to another process of this program. */
     public void send(DataOutputStream out) throws IOException {
         out.writeInt(rows);

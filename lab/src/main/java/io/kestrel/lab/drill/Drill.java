@@ -1,0 +1,19 @@
+package io.kestrel.lab.drill;
+
+import io.kestrel.lab.bench.Trial;
+import java.io.IOException;
+
+/** One situation: how to reach it, how to tell that it was reached, and what must hold in it. An instance runs once. */
+interface Drill {
+    /** Shapes the cluster and the load. */
+    default void plan(Plan plan) {}
+
+    /** Runs once the cluster's folders exist, before any node starts. */
+    default void equip(Rig rig) throws IOException {}
+
+    /** Runs while the tape plays, and leaves every node running. The tape ends soon after it returns. */
+    void play(Rig rig) throws IOException;
+
+    /** Runs once the record has been found right. */
+    default void judge(Rig rig, Trial.Findings findings) {}
+}

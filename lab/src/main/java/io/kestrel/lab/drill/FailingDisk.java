@@ -1,0 +1,102 @@
+package io.kestrel.lab.drill;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's own file system fills, fails or freezes. The others carry on, and it returns once its disk is mended. */
+final class FailingDisk implements Drill {
+    /** What happens to the file system. */
+    enum Trouble {
+        FULL,
+        FAILED,
+        STUCK
+    }
+
+    private final String group;
+    private final String node;
+    private final Trouble trouble;
+    private @Nullable Volume mounted;
+
+    FailingDisk(String group, Trouble trouble) {
+        this.group = group;
+        this.node = group + "-a";
+        this.trouble = trouble;
+    }
+
+    @Override
+    public void plan(Plan plan) {
+        plan.streamBudgetBytes = 1L << 30;
+        plan.refusals = trouble == Trouble.FULL ? Set.of(Outcome.CANCEL_ONLY, Outcome.OVERLOADED) : Set.of();
+    }
+
+    @Override
+    public void equip(Rig rig) throws IOException {
+        mounted = rig.mount(node);
+    }
+
+    @Override
+    public void play(Rig rig) throws IOException {
+        Volume volume = requireNonNull(mounted);
+        rig.handOver(node);
+        rig.look.awaitTrading();
+        Lookout.LogTail log = rig.look.log(node);
+        rig.scene().mark("the disk of " + node + " is " + trouble.name().toLowerCase(Locale.ROOT));
+        switch (trouble) {
+            case FULL -> fill(rig, volume, log);
+            case FAILED -> fail(rig, volume, log);
+            case STUCK -> freeze(rig, volume, log);
+        }
+        rig.bringBack(List.of(node));
+        rig.handOver(node);
+        rig.look.awaitTrading();
+    }
+
+    /** The log's files are made ahead, so the first write to fail is that of a snapshot. */
+    private void fill(Rig rig, Volume volume, Lookout.LogTail log) throws IOException {
+        Lookout.LogTail oms = rig.look.logs(rig.look.members("oms-1"));
+        rig.look.await("the venue to refuse, or " + node + " to stop", () -> {
+            volume.fill();
+            return oms.find("is now FULL").isPresent()
+                    || !rig.cluster.process(node).isRunning();
+        });
+        oms.find("pressure on .* FULL").ifPresent(line -> rig.evidence.add("%s", line));
+        var unused = CompletableFuture.runAsync(
+                () -> rig.cluster.node(node).control(NodeMessage.TakeSnapshot::new, Lookout.PATIENCE));
+        awaitStop(rig, log);
+        volume.makeRoom();
+    }
+
+    private void fail(Rig rig, Volume volume, Lookout.LogTail log) throws IOException {
+        volume.fail();
+        awaitStop(rig, log);
+        volume.remount();
+    }
+
+    private void freeze(Rig rig, Volume volume, Lookout.LogTail log) throws IOException {
+        volume.freeze();
+        rig.evidence.add("%s: %s", node, log.await("stepping down, because its disk is stuck"));
+        awaitSuccessor(rig);
+        rig.evidence.add("status says that %s", rig.cluster.status().node(node).summary());
+        volume.thaw();
+    }
+
+    private void awaitStop(Rig rig, Lookout.LogTail log) throws IOException {
+        rig.evidence.add("%s %s", node, log.await("stops the process"));
+        rig.cluster.process(node).awaitExit();
+        awaitSuccessor(rig);
+    }
+
+    private void awaitSuccessor(Rig rig) throws IOException {
+        String heir = rig.look.successor(group, node);
+        rig.look.awaitTrading();
+        rig.evidence.add("trading went on under %s", heir);
+    }
+}
