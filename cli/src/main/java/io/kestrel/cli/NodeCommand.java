@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand extends ClusterCommand {
     static final Identity LEDGER_KEY = new Identity(Scope.READ, NodeConfig.LEDGER, 1);
     private static final int MAX_GATEWAY_LOOPS = 4;
+    private static final long GATEWAY_PACE_NS = 300_000;
 
     @Parameters(paramLabel = "NODE")
     private String name;
@@ -87,11 +88,16 @@ final class NodeCommand extends ClusterCommand {
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */
     private void runGateway(Cluster cluster, EventLoop first, Key key) throws IOException {
         ClusterConfig config = cluster.config();
-        int neighbours = config.nodesBeside(config.node(name));
-        long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, Host.local().cores() / (2 * neighbours)));
+        String host = config.node(name).address().host();
+        long gateways = config.members(NodeConfig.GATEWAY).stream()
+                .filter(gateway -> gateway.address().host().equals(host))
+                .count();
+        long spareCores = Host.local().cores() - (config.nodesBeside(config.node(name)) - gateways);
+        long loops = Math.max(1, Math.min(MAX_GATEWAY_LOOPS, spareCores * 3 / 5 / gateways));
         Probes probes = new Probes();
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
+            loop.execute(() -> loop.pace(GATEWAY_PACE_NS));
             probes.add(
                     loop, loop.call(() -> new Gateway(loop, config, name, key)).sessions()::measure);
         }

@@ -29,7 +29,9 @@ public final class Jvm {
         Host host = Host.local();
         List<String> flags = new ArrayList<>(COMMON_FLAGS);
         flags.addAll(List.of(
-                "-Xms" + node.heapMib() + "m",
+                "-Xms" + Math.min(node.heapMib(), 384) + "m",
+                // The first touch of a page can stall a virtual machine for milliseconds.
+                "-XX:+AlwaysPreTouch",
                 "-Xmx" + node.heapMib() + "m",
                 "-Xmn" + Math.min(node.heapMib() / 4, 128) + "m",
                 "-XX:+UseG1GC",

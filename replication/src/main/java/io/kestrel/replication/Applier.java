@@ -83,6 +83,8 @@ final class Applier {
         boolean due = log.position(appliedIndex) - log.position(snapshotIndex) >= snapshotAfterBytes;
         // A new snapshot would send a follower that is fetching the last one back to its start.
         boolean awaited = patient && neededAfter <= snapshotIndex;
+        // At high rates a large state would otherwise be copied without a break, which slows every write to it.
+        due &= !patient || replica.snapshots.hasRested();
         if ((snapshotWanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
             snapshotWanted = false;
             drawThreshold();

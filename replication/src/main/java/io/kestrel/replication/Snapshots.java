@@ -25,6 +25,7 @@ final class Snapshots {
     private final StateMachine machine;
     private Snapshot valid = Snapshot.NONE;
     private boolean readingImage;
+    private long restedNs;
 
     /** Identifies the one job that may write the partial file. Replacing it cancels that job. */
     private @Nullable Object owner;
@@ -38,6 +39,7 @@ final class Snapshots {
         this.disk = disk;
         this.worker = platform.worker("snapshots");
         this.machine = machine;
+        this.restedNs = platform.nanoTime();
         if (disk.list().contains(SnapshotFile.VALID)) {
             try {
                 valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine);
@@ -61,6 +63,11 @@ final class Snapshots {
         return readingImage;
     }
 
+    /** Whether three times as long has passed since the last snapshot as it took. */
+    boolean hasRested() {
+        return platform.nanoTime() - restedNs >= 0;
+    }
+
     /** Snapshots the machine as it is now. */
     void take(long index, long term, long timeMs, List<Member> members) {
         Snapshot snapshot =
@@ -68,6 +75,7 @@ final class Snapshots {
         Partial partial = begin();
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
         SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
+        long startNs = platform.nanoTime();
         Image image = machine.image();
         readingImage = true;
         copy(
@@ -76,6 +84,7 @@ final class Snapshots {
                 partial,
                 () -> copy(image, framer, partial, () -> {
                     readingImage = false;
+                    restedNs = platform.nanoTime() + 3 * (platform.nanoTime() - startNs);
                     framer.begin();
                     partial.append(
                             framer.end(0),

@@ -24,6 +24,7 @@ abstract class Region {
     private static final long MAX_SMALL_BYTES = 256 << 10;
     private static final long MIN_LARGE_BYTES = 64 << 20;
 
+    private static final int AHEAD_WORDS = (int) (Allocation.AHEAD_BYTES / Long.BYTES);
     private static final int ZEROING_STEP_WORDS = 512;
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -80,7 +81,9 @@ abstract class Region {
 
     final void growTo(int minWords) {
         if (minWords > zeroedWords) {
-            reserve(minWords);
+            // A large array grows early, so that there is always room to touch ahead.
+            reserve(minWords > AHEAD_WORDS && minWords < MAX_WORDS - AHEAD_WORDS ? minWords + AHEAD_WORDS : minWords);
+            allocation.touchAhead(bytes(minWords));
             int end = Math.min(capacity, minWords + ZEROING_STEP_WORDS);
             UnsafeApi.setMemory(address + bytes(zeroedWords), bytes(end - zeroedWords), (byte) 0);
             zeroedWords = end;
@@ -121,25 +124,16 @@ abstract class Region {
         }
         long wanted = Long.highestOneBit(bytes(minWords) + OVERHEAD_BYTES) * 2;
         long size = (wanted > MAX_SMALL_BYTES ? Math.max(wanted, MIN_LARGE_BYTES) : wanted) - OVERHEAD_BYTES;
-        long padding = address - allocation.start;
-        allocation.start = UnsafeApi.reallocateMemory(allocation.start, size + CACHE_LINE_BYTES);
+        long padding = address - allocation.start();
+        allocation.resize(size + CACHE_LINE_BYTES);
         capacity = (int) Math.min(MAX_WORDS, size / Long.BYTES);
-        address = (allocation.start + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
-        if (address != allocation.start + padding) {
-            UnsafeApi.copyMemory(allocation.start + padding, address, touchedBytes());
+        address = (allocation.start() + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
+        if (address != allocation.start() + padding) {
+            UnsafeApi.copyMemory(allocation.start() + padding, address, touchedBytes());
         }
     }
 
     private static long bytes(int words) {
         return (long) words * Long.BYTES;
-    }
-
-    private static final class Allocation implements Runnable {
-        volatile long start;
-
-        @Override
-        public void run() {
-            UnsafeApi.freeMemory(start);
-        }
     }
 }

@@ -45,6 +45,9 @@ final class Lane implements DutyCycle {
     /** Waking for every request would cost more than sending it. This much may be added to a measured wait. */
     private static final long LEAST_SLEEP_NS = 50_000;
 
+    /** A loop that rests between polls need not be woken by each answer. This too is added to measured waits. */
+    private static final long PACE_NS = 200_000;
+
     private static final TraderOptions OPTIONS = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24);
     private static final long NS_PER_US = 1_000;
 
@@ -73,6 +76,7 @@ final class Lane implements DutyCycle {
         this.inOrder = inOrder;
         this.scoreboard = scoreboard;
         this.loop = loop;
+        loop.pace(inOrder ? 0 : PACE_NS);
         traders = new TraderLoop(loop);
         gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
                 .map(Member::address)

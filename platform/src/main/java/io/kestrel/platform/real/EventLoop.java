@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private volatile boolean running = true;
+    private long paceNs;
+    private long nextTurnNs = System.nanoTime();
     private volatile boolean failed;
 
     /** What the loops of one program share. Only a server has keys to check. */
@@ -130,6 +133,14 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             throw new IllegalStateException("the loop " + thread.getName() + " has ended");
         }
         return result.join();
+    }
+
+    /**
+     * Makes the loop rest this long between polls, unless it has work left. With thousands of links, being woken for each
+     * frame costs both ends more than the frame does. Called on the loop.
+     */
+    public void pace(long intervalNs) {
+        paceNs = intervalNs;
     }
 
     /** Waits until the loop has been closed or has failed. */
@@ -232,8 +243,12 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     private boolean turn(boolean busy) {
         long polledNs = nanoTime();
+        if (!busy && nextTurnNs - polledNs > 0) {
+            LockSupport.parkNanos(nextTurnNs - polledNs);
+        }
         io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
         long nowNs = nanoTime();
+        nextTurnNs = nowNs + paceNs;
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
             io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
@@ -244,7 +259,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             workLeft |= cycles.get(i).run(nowNs);
         }
         if (!failed) {
-            network.flush();
+            workLeft |= network.flush(!running);
         }
         return workLeft;
     }

@@ -49,6 +49,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
     private @Nullable Future<?> deadline;
+    private boolean dialled;
     private boolean known;
     private boolean open;
     private boolean closed;
@@ -72,6 +73,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     /** Starts a link that the program asked for, and so must hear the end of. */
     void dial(Handshake client, Identity own) {
         known = true;
+        dialled = true;
         identity = own;
         accept(client);
     }
@@ -149,6 +151,10 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     @Override
     public String toString() {
         return identity == null ? peer : identity.subject() + " at " + peer;
+    }
+
+    boolean isDialled() {
+        return dialled;
     }
 
     boolean isClosed() {

@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The links of one loop. */
 final class TcpNetwork implements Network {
+    private static final int ACCEPTED_PER_TURN = 32;
+
     private final EventLoop loop;
     private final io.netty.channel.EventLoop io;
     private final EventLoop.Host host;
-    private final ArrayDeque<TcpLink> dirty = new ArrayDeque<>();
+    private final ArrayDeque<TcpLink> dirtyDialled = new ArrayDeque<>();
+    private final ArrayDeque<TcpLink> dirtyAccepted = new ArrayDeque<>();
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
 
@@ -73,13 +76,23 @@ final class TcpNetwork implements Network {
 
     void markDirty(TcpLink link) {
         requireLoop();
-        dirty.add(link);
+        (link.isDialled() ? dirtyDialled : dirtyAccepted).add(link);
     }
 
-    void flush() {
-        for (TcpLink link = dirty.poll(); link != null; link = dirty.poll()) {
-            link.flush();
+    /**
+     * Work goes onward by the links that this loop dialled, so those are written first. Its callers are written a few at
+     * a time, so that answering thousands does not hold up their next requests. Returns whether any are left.
+     */
+    boolean flush(boolean all) {
+        while (!dirtyDialled.isEmpty()) {
+            dirtyDialled.remove().flush();
         }
+        for (int left = all ? Integer.MAX_VALUE : ACCEPTED_PER_TURN + dirtyAccepted.size() / 256;
+                left > 0 && !dirtyAccepted.isEmpty();
+                left--) {
+            dirtyAccepted.remove().flush();
+        }
+        return !dirtyAccepted.isEmpty();
     }
 
     /** Netty closes the sockets when its loop shuts down. */
