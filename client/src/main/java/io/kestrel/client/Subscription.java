@@ -1,8 +1,10 @@
 package io.kestrel.client;
 
 import io.kestrel.platform.Key;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.GroupLink;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
@@ -26,6 +28,11 @@ public final class Subscription {
         /** The block follows the last one, is not empty, and is valid only during the call. */
         void onBlock(Block block);
 
+        /** The same after {@link Subscription#readFor}. Give credit for {@link Excerpt#windowBytes}. */
+        default void onExcerpt(Excerpt excerpt) {
+            throw new IllegalStateException("an excerpt came to a reader of whole blocks");
+        }
+
         /** The reading is over: the next message is trimmed ({@link RangeUnavailableException}) or differs. */
         void onFailure(KestrelException cause);
     }
@@ -35,6 +42,7 @@ public final class Subscription {
     private final GroupLink group;
     private @Nullable Sink sink;
     private Chain chain = Chain.after(0);
+    private int omsGroup;
     private long number;
     private boolean subscribed;
     private long retryNs;
@@ -51,7 +59,13 @@ public final class Subscription {
 
     /** Abandons any earlier reading, with the credit that it was owed, and starts where the chain stands. */
     public void read(Chain from, Sink to) {
+        readFor(0, from, to);
+    }
+
+    /** Reads only the results that concern one order-management group, or everything if that is 0. */
+    public void readFor(int group, Chain from, Sink to) {
         release();
+        omsGroup = group;
         chain = from;
         sink = to;
         uncreditedBytes = 0;
@@ -101,7 +115,8 @@ public final class Subscription {
             subscribed = true;
             receivedBytes = 0;
             confirmedBytes = 0;
-            group.send(new NodeMessage.Subscribe(++number, stream, chain.lastId(), Long.MAX_VALUE));
+            var request = new NodeMessage.SubscribeFor(++number, stream, chain.lastId(), omsGroup);
+            group.send(omsGroup == 0 ? request.whole() : request);
         }
     }
 
@@ -120,6 +135,8 @@ public final class Subscription {
             }
             if (message instanceof NodeMessage.Messages messages && messages.subscription() == number) {
                 onBlock(messages.block(), reader);
+            } else if (message instanceof NodeMessage.Picked picked && picked.subscription() == number) {
+                onExcerpt(picked.excerpt(), reader);
             } else if (message instanceof NodeMessage.Unavailable absent && absent.subscription() == number) {
                 onUnavailable(absent, reader);
             } else if (message instanceof NodeMessage.Rejected rejected && rejected.call() == number) {
@@ -129,15 +146,33 @@ public final class Subscription {
 
         private void onBlock(Block block, Sink reader) {
             Chain.requireIntact(stream, block);
-            lastAbsence = "";
-            Optional<KestrelException> fault = chain.advance(stream, block);
-            if (fault.isPresent()) {
-                fail(reader, fault.get());
-            } else if (block.count() > 0) {
-                receivedBytes += block.messages().capacity();
-                uncreditedBytes += block.messages().capacity();
+            if (follows(block, block.messages().capacity(), reader)) {
                 reader.onBlock(block);
             }
+        }
+
+        private void onExcerpt(Excerpt excerpt, Sink reader) {
+            if (!excerpt.isIntact()) {
+                throw new MalformedException("the excerpt of " + stream + " after ID "
+                        + excerpt.after().id() + " is damaged");
+            }
+            if (follows(
+                    new Block(excerpt.after(), excerpt.last(), excerpt.messages()), excerpt.windowBytes(), reader)) {
+                reader.onExcerpt(excerpt);
+            }
+        }
+
+        /** Moves past a range, and returns whether it is to be delivered. */
+        private boolean follows(Block range, int bytes, Sink reader) {
+            lastAbsence = "";
+            Optional<KestrelException> fault = chain.advance(stream, range);
+            if (fault.isPresent()) {
+                fail(reader, fault.get());
+                return false;
+            }
+            receivedBytes += bytes;
+            uncreditedBytes += bytes;
+            return range.count() > 0;
         }
 
         private void onUnavailable(NodeMessage.Unavailable absent, Sink reader) {

@@ -8,6 +8,7 @@ import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.stream.Source;
@@ -133,6 +134,11 @@ class KafkaBusTest extends KafkaScenario {
             List<Block> blocks = new CopyOnWriteArrayList<>();
             AtomicLong bytes = new AtomicLong();
             leader.loop.execute(() -> source.readAfter(longer.at(10), new Source.Sink() {
+                @Override
+                public void onExcerpt(Excerpt excerpt) {
+                    throw new AssertionError("Kafka delivers whole blocks");
+                }
+
                 @Override
                 public void onBlock(Block block) {
                     blocks.add(block);

@@ -16,10 +16,12 @@ final class Matcher {
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
     private final ReadAhead readAhead;
+    private final Addresser addresser;
     private final Outbox results;
     private final Result result = new Result();
 
-    Matcher(Memory memory, Queues queues, OrderIndex index, Owners owners, Outbox results) {
+    Matcher(Memory memory, Queues queues, OrderIndex index, Owners owners, Addresser addresser, Outbox results) {
+        this.addresser = addresser;
         this.queues = queues;
         this.index = index;
         this.results = results;
@@ -135,6 +137,7 @@ final class Matcher {
             queues.add(side, Books.key(side, request.price), order, item.leaf());
             index.add(item.bucket, order);
             owners.add(item.pile, order);
+            addresser.onResting(request.account);
         } else if (open > 0) {
             emit(Result.Kind.CANCELLED, request.number, open);
         }
@@ -169,6 +172,7 @@ final class Matcher {
         result.kind = kind;
         result.request = request;
         result.quantity = quantity;
+        addresser.address(result);
         result.write(results.begin());
         results.end();
     }

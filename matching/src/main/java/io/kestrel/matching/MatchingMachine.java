@@ -2,6 +2,7 @@ package io.kestrel.matching;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
@@ -20,7 +21,7 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
-    private static final int LAYOUT_VERSION = 1;
+    private static final int LAYOUT_VERSION = 2;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
@@ -31,23 +32,32 @@ public final class MatchingMachine implements Machine {
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final int group;
-    private final Outbox receipts;
+    private final Outboxes outboxes;
+    private final Addresser addresser;
     private final Matcher matcher;
-    private final Map<String, Integer> omsGroups = new HashMap<>();
+    private final Map<String, Sender> senders = new HashMap<>();
+
+    private record Sender(int omsGroup, Outbox receipts) {}
 
     public MatchingMachine(int group, Outboxes outboxes) {
         this.group = group;
-        receipts = outboxes.named(Streams.receipts(group));
-        matcher = new Matcher(memory, queues, index, owners, outboxes.named(Streams.results(group)));
+        this.outboxes = outboxes;
+        Outbox results = outboxes.named(Streams.results(group));
+        addresser = new Addresser(memory, results);
+        matcher = new Matcher(memory, queues, index, owners, addresser, results);
     }
 
     @Override
     public boolean receives(String stream) {
-        return omsGroups.containsKey(stream) || stream.matches("orders-[1-9][0-9]{0,8}-" + group);
+        return senders.containsKey(stream)
+                || (stream.matches("orders-[1-9][0-9]{0,2}-" + group)
+                        && Streams.source(stream) <= Addressees.MAX_GROUP);
     }
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
+        Sender sender = senders.computeIfAbsent(stream, this::senderOf);
+        addresser.beginBlock(sender.omsGroup);
         long first = lastSequence.get(0) + 1;
         long sequence = first;
         for (messages.wrap(block.messages()); messages.nextMessage(message); sequence++) {
@@ -61,11 +71,16 @@ public final class MatchingMachine implements Machine {
         }
         if (sequence > first) {
             lastSequence.set(0, sequence - 1);
-            int omsGroup = omsGroups.computeIfAbsent(stream, Streams::source);
-            Receipt.CODEC.write(new Receipt(omsGroup, first, (int) (sequence - first)), receipts.begin());
-            receipts.end();
+            addresser.endBlock(sequence - 1);
+            Receipt.CODEC.write(new Receipt(sender.omsGroup, first, (int) (sequence - first)), sender.receipts.begin());
+            sender.receipts.end();
         }
         return true;
+    }
+
+    private Sender senderOf(String orders) {
+        int omsGroup = Streams.source(orders);
+        return new Sender(omsGroup, outboxes.named(Streams.receipts(group, omsGroup)));
     }
 
     private void addToBatch(long sequence) {

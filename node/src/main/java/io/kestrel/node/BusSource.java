@@ -8,13 +8,15 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Source;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
-/** Reads a stream from the built-in bus, as one of its named consumers. */
+/** Reads an order-management group's share of a results stream from the built-in bus, as a consumer of the group's name. */
 final class BusSource implements Source, Caller.Answer {
     private final Subscription subscription;
     private final Caller caller;
@@ -33,7 +35,12 @@ final class BusSource implements Source, Caller.Answer {
 
     @Override
     public void readAfter(Position position, Sink sink) {
-        subscription.read(Chain.after(position), new Subscription.Sink() {
+        subscription.readFor(Streams.source(consumer), Chain.after(position), new Subscription.Sink() {
+            @Override
+            public void onExcerpt(Excerpt excerpt) {
+                sink.onExcerpt(excerpt);
+            }
+
             @Override
             public void onBlock(Block block) {
                 sink.onBlock(block);

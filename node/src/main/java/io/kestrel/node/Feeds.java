@@ -7,6 +7,7 @@ import io.kestrel.stream.MessageBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The subscriptions that a node serves. */
 final class Feeds {
@@ -20,6 +21,14 @@ final class Feeds {
     }
 
     void onSubscribe(Session session, NodeMessage.Subscribe request) {
+        open(session, request, buffer -> new Feed(request, buffer, session::send));
+    }
+
+    void onSubscribe(Session session, NodeMessage.SubscribeFor request) {
+        open(session, request.whole(), buffer -> new Feed(request, buffer, session::send));
+    }
+
+    private void open(Session session, NodeMessage.Subscribe request, Function<MessageBuffer, Feed> feedOf) {
         long number = request.subscription();
         MessageBuffer buffer = parts.buffers().find(request.stream());
         // Whatever a buffer holds is committed, so peers may repair from a node that is itself recovering.
@@ -35,7 +44,7 @@ final class Feeds {
         } else if (buffer == null) {
             session.send(new NodeMessage.Unavailable(number, NodeMessage.Absence.UNKNOWN_STREAM, 0, 0));
         } else {
-            session.feeds.put(number, new Feed(request, buffer, session::send));
+            session.feeds.put(number, feedOf.apply(buffer));
             readers.add(session);
         }
     }

@@ -91,6 +91,11 @@ public final class Node implements Link.Listener {
         Replica.format(settings(config, name), disk, witness);
     }
 
+    /** Takes in the groups that have been added to the cluster's file. */
+    public void onGrowth(ClusterConfig grown) {
+        routes.onGrowth(grown);
+    }
+
     public NodeStatus status() {
         return replica.status(
                 routes.intakeTrouble(),
@@ -226,6 +231,8 @@ public final class Node implements Link.Listener {
         } else if (message instanceof NodeMessage.Control control) {
             requests.onControl(session, control);
         } else if (message instanceof NodeMessage.Subscribe subscribe) {
+            feeds.onSubscribe(session, subscribe);
+        } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
             feeds.onSubscribe(session, subscribe);
         } else if (message instanceof NodeMessage.Credit credit) {
             feeds.onCredit(session, credit);

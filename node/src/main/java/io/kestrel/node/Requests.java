@@ -154,6 +154,8 @@ final class Requests {
             session.send(new NodeMessage.Rejected(control.call(), refusal));
         } else if (control instanceof NodeMessage.Revoke revoke) {
             propose(session, new LogCommand.Revoke(session.link.identity(), revoke.key()), 0, applied -> done.run());
+        } else if (control instanceof NodeMessage.StartReading start) {
+            propose(session, new LogCommand.StartReading(start.stream(), start.after()), 0, applied -> done.run());
         } else if (control instanceof NodeMessage.ChangeMembers) {
             propose(
                     session,

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Pressure;
@@ -12,16 +13,16 @@ import io.kestrel.stream.Publisher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The map of the exchange: where each of this group's streams goes, and what it reads from the bus. */
 final class Routes {
     private final Parts parts;
-    private final BuiltInBus groups;
-    private final BusAccess bus;
+    private BuiltInBus groups;
+    private BusAccess bus;
     private final NavigableMap<String, Route> routes = new TreeMap<>();
     private final List<Intake> intakes = new ArrayList<>();
     private @Nullable Epoch epoch;
@@ -30,13 +31,45 @@ final class Routes {
         this.parts = parts;
         this.groups = groups;
         this.bus = bus;
-        if (parts.kind().equals("oms")) {
-            for (int matching = 1; matching <= parts.config().groups("matching"); matching++) {
-                String results = Streams.results(matching);
-                intakes.add(new Intake(
-                        parts.platform(), results, bus.source(results, parts.group()), parts.host(), parts.proposer()));
-            }
+        addIntakes();
+    }
+
+    /** A route to a group that was not in the file had nobody to dial, and is made again. */
+    void onGrowth(ClusterConfig grown) {
+        BuiltInBus known = groups;
+        groups = new BuiltInBus(parts.platform(), grown, known.key());
+        bus = bus instanceof BuiltInBus ? groups : bus;
+        if (!parts.kind().equals("bus")) {
+            routes.keySet()
+                    .removeIf(stream -> groupOf(stream)
+                            .filter(group -> known.config().members(group).isEmpty())
+                            .isPresent());
         }
+        addIntakes();
+    }
+
+    private void addIntakes() {
+        while (parts.kind().equals("oms") && intakes.size() < groups.config().groups("matching")) {
+            String results = Streams.results(intakes.size() + 1);
+            Intake intake = new Intake(
+                    parts.platform(),
+                    results,
+                    Streams.source(parts.group()),
+                    bus.source(results, parts.group()),
+                    parts.host(),
+                    parts.proposer());
+            intake.lead(epoch != null);
+            intakes.add(intake);
+        }
+    }
+
+    /** The group that a stream goes straight to, if it does. */
+    private static Optional<String> groupOf(String stream) {
+        return switch (Streams.kind(stream)) {
+            case "orders" -> Optional.of("matching-" + Streams.destination(stream));
+            case "receipts" -> Optional.of("oms-" + Streams.destination(stream));
+            default -> Optional.empty();
+        };
     }
 
     private Route routeOf(MessageBuffer buffer) {
@@ -47,15 +80,11 @@ final class Routes {
         }
         // A group's commit is durable, so what goes straight to one needs no margin.
         return switch (Streams.kind(stream)) {
-            case "orders" ->
-                new Route(buffer, proposer, List.of(toGroup(buffer, "matching-" + Streams.destination(stream))), 0);
-            case "receipts" ->
+            case "orders", "receipts" ->
                 new Route(
                         buffer,
                         proposer,
-                        IntStream.rangeClosed(1, parts.config().groups("oms"))
-                                .mapToObj(oms -> toGroup(buffer, "oms-" + oms))
-                                .toList(),
+                        List.of(toGroup(buffer, groupOf(stream).orElseThrow())),
                         0);
             case "reports" ->
                 new Route(

@@ -26,7 +26,7 @@ final class MatchingLink {
     private final Outboxes outboxes;
     private final Reporter reporter;
     private final @Nullable Outbox[] orders = new Outbox[Instrument.MAX_MATCHING_GROUP + 1];
-    /** By matching group, the last sequence of the receipts applied, whichever group they were for. */
+    /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
     private final Lookahead lookahead;
@@ -88,6 +88,10 @@ final class MatchingLink {
         }
     }
 
+    boolean hasSentTo(int group) {
+        return receiptedThrough(group) > 0 || state.sent.waiting(group) > 0;
+    }
+
     long receiptedThrough(int group) {
         return receiptedThrough.get(group);
     }
@@ -105,15 +109,13 @@ final class MatchingLink {
         while (messages.nextMessage(message)) {
             Receipt receipt = Receipt.CODEC.read(message);
             receiptedThrough.set(group, receipt.firstSequence() + receipt.count() - 1);
-            if (receipt.omsGroup() == omsGroup) {
-                answer(group, receipt);
-            }
+            answer(group, receipt);
         }
     }
 
     private void answer(int group, Receipt receipt) {
         SentRequests sent = state.sent;
-        if (receipt.count() > sent.waiting(group)) {
+        if (receipt.omsGroup() != omsGroup || receipt.count() > sent.waiting(group)) {
             state.venue.count(Venue.STRAY_RESULTS);
             return;
         }

@@ -2,7 +2,9 @@ package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
@@ -15,6 +17,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One order-management group: its accounts' sessions, funds and open orders.
@@ -28,9 +31,11 @@ public final class OmsMachine implements Machine {
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
-    private static final Pattern INPUT = Pattern.compile("(results|receipts)-[1-9][0-9]{0,2}");
+    private static final Pattern INPUT =
+            Pattern.compile("results-[1-9][0-9]{0,2}|receipts-[1-9][0-9]{0,2}-[1-9][0-9]{0,2}");
 
     private final OmsState state = new OmsState();
+    private final int group;
     private final MatchingLink matching;
     private final Leases leases;
     private final Intake intake;
@@ -39,13 +44,14 @@ public final class OmsMachine implements Machine {
     private final Queries queries;
 
     public OmsMachine(int group, Outboxes outboxes) {
+        this.group = group;
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes, reporter);
         Sessions sessions = new Sessions(state, matching, reporter);
         Treasury treasury = new Treasury(state);
         leases = sessions.leases();
         intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
-        settlement = new Settlement(state, matching, reporter, outboxes.named(Streams.trades(group)));
+        settlement = new Settlement(group, state, matching, reporter, outboxes.named(Streams.trades(group)));
         administration = new Administration(state, treasury, sessions, matching);
         queries = new Queries(group, state, matching, reporter, treasury);
     }
@@ -85,22 +91,35 @@ public final class OmsMachine implements Machine {
 
     @Override
     public boolean receives(String stream) {
-        return INPUT.matcher(stream).matches() && Streams.source(stream) <= Instrument.MAX_MATCHING_GROUP;
+        return stream.startsWith(RECEIPTS) && isInput(stream) && Streams.destination(stream) == group;
     }
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
-        if (stream.startsWith(RESULTS)) {
-            return settlement.onResults(matchingGroup(stream, RESULTS), block);
-        }
+
         // The receipts for one share of a dead gateway's cancels start the next.
         leases.onTime(timeMs);
         matching.onReceipts(matchingGroup(stream, RECEIPTS), block);
         return true;
     }
 
+    @Override
+    public NodeMessage.@Nullable Refusal onExcerpt(String stream, Excerpt excerpt) {
+        return settlement.onResults(matchingGroup(stream, RESULTS), excerpt);
+    }
+
+    @Override
+    public boolean mayPassOver(String stream) {
+        return stream.startsWith(RESULTS) && isInput(stream) && !matching.hasSentTo(Streams.source(stream));
+    }
+
+    private static boolean isInput(String stream) {
+        return INPUT.matcher(stream).matches() && Streams.source(stream) <= Instrument.MAX_MATCHING_GROUP;
+    }
+
     private static int matchingGroup(String stream, String prefix) {
-        return Integer.parseInt(stream, prefix.length(), stream.length(), 10);
+        int dash = stream.indexOf('-', prefix.length());
+        return Integer.parseInt(stream, prefix.length(), dash < 0 ? stream.length() : dash, 10);
     }
 
     @Override

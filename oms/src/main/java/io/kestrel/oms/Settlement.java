@@ -1,14 +1,15 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
-import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Trade;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.Arrays;
-import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
@@ -26,13 +27,15 @@ final class Settlement {
     private final MatchingLink matching;
     private final Reporter reporter;
     private final Outbox trades;
+    private final ResultChains chains;
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final Result[] next = new Result[Lookahead.MESSAGES];
     private final Lookahead lookahead;
     private final Trade trade = new Trade();
 
-    Settlement(OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
+    Settlement(int omsGroup, OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
+        chains = new ResultChains(omsGroup, state.memory);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
@@ -45,14 +48,17 @@ final class Settlement {
         Arrays.setAll(next, unused -> new Result());
     }
 
-    /** Returns false if the block must wait for a receipt, so that an answer always precedes its executions. */
-    boolean onResults(int group, Block block) {
-        long lastSequence = lastSequence(block);
-        if (lastSequence > matching.receiptedThrough(group)) {
-            return false;
+    /** Results wait for the receipts before them, so that an answer always precedes its executions. */
+    NodeMessage.@Nullable Refusal onResults(int group, Excerpt excerpt) {
+        long lastSequence = chains.inspect(group, excerpt);
+        if (lastSequence == ResultChains.BROKEN) {
+            return NodeMessage.Refusal.INCOMPLETE;
         }
-        long resultId = block.after().id();
-        messages.wrap(block.messages());
+        if (lastSequence > matching.receiptedThrough(group)) {
+            return NodeMessage.Refusal.NOT_WANTED;
+        }
+        long resultId = 0;
+        messages.wrap(excerpt.messages());
         while (messages.remaining() > 0) {
             int count = 0;
             while (count < next.length && messages.nextMessage(message)) {
@@ -60,23 +66,14 @@ final class Settlement {
             }
             lookahead.beforeResults(next, count);
             for (int at = 0; at < count; at++) {
-                apply(group, ++resultId, next[at]);
+                resultId = chains.idOf(group, excerpt, resultId, next[at].to);
+                apply(group, resultId, next[at]);
             }
         }
         sent.advanceTo(group, lastSequence);
+        chains.advance(group, excerpt);
         holdings.raiseVersion();
-        return true;
-    }
-
-    private long lastSequence(Block block) {
-        DirectBuffer bytes = block.messages();
-        int last = -1;
-        for (int at = 0; at < bytes.capacity(); at += 1 + (bytes.getByte(at) & 0xFF)) {
-            last = at;
-        }
-        return last >= 0 && messages.wrap(bytes, last, bytes.capacity() - last).nextMessage(message)
-                ? decode(next[0]).sequence
-                : 0;
+        return null;
     }
 
     /** What does not decode becomes a result for account 0, which no group has. */

@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.matching.MatchingMachine;
@@ -70,7 +69,7 @@ final class Exchange {
     }
 
     TestStream output(String stream) {
-        return requireNonNull(matchingStreams.get(stream));
+        return matchingStreams.computeIfAbsent(stream, unused -> new TestStream());
     }
 
     void drain() {
@@ -79,7 +78,7 @@ final class Exchange {
                 match(oms, group, Integer.MAX_VALUE);
             }
             for (TestOms oms : groups) {
-                deliver(Streams.receipts(group), oms, Integer.MAX_VALUE);
+                deliver(Streams.receipts(group, oms.group), oms, Integer.MAX_VALUE);
                 assertThat(deliver(Streams.results(group), oms, Integer.MAX_VALUE))
                         .isPresent();
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -45,7 +46,11 @@ final class OmsBenchmark {
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** A gateway's batch, then an earlier batch's receipts, then a still earlier one's results. */
-    private record Round(DirectBuffer batch, Block receipts, Block results) {}
+    private record Round(DirectBuffer batch, Block receipts, Block results, Excerpt excerpt) {
+        Round(DirectBuffer batch, Block receipts, Block results) {
+            this(batch, receipts, results, Excerpt.of(results, 1, new Writer()));
+        }
+    }
 
     public static void main(String[] args) {
         int resting = Integer.parseInt(args[0]);
@@ -101,7 +106,7 @@ final class OmsBenchmark {
             int lag = IN_FLIGHT / batchSize;
             rounds.add(new Round(
                     Writer.copyOf(batch.view()),
-                    delay("receipts-1", receiptBlocks, lag),
+                    delay("receipts-1-1", receiptBlocks, lag),
                     delay("results-1", resultBlocks, 2 * lag)));
         }
         return rounds;
@@ -126,9 +131,9 @@ final class OmsBenchmark {
             long startNs = System.nanoTime();
             oms.onSubmit(round.batch, 0);
             long submittedNs = System.nanoTime();
-            oms.onBlock("receipts-1", round.receipts, 0);
+            oms.onBlock("receipts-1-1", round.receipts, 0);
             long answeredNs = System.nanoTime();
-            oms.onBlock("results-1", round.results, 0);
+            oms.onExcerpt("results-1", round.excerpt);
             resultNs += System.nanoTime() - answeredNs;
             receiptNs += answeredNs - submittedNs;
             submitNs += submittedNs - startNs;

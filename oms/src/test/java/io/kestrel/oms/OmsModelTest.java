@@ -191,7 +191,7 @@ class OmsModelTest {
         }
 
         private void deliverReceipts(TestOms oms, int matchingGroup, int limit) {
-            Block block = exchange.deliver(Streams.receipts(matchingGroup), oms, limit)
+            Block block = exchange.deliver(Streams.receipts(matchingGroup, oms.group), oms, limit)
                     .orElseThrow();
             TestStream.decode(block, Receipt.CODEC::read)
                     .forEach(receipt -> model(oms).onReceipt(matchingGroup, receipt));

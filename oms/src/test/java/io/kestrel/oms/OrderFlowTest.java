@@ -62,7 +62,7 @@ class OrderFlowTest {
         exchange.match(oms, 1, 1);
 
         assertThat(exchange.deliver("results-1", oms, 1)).isEmpty();
-        exchange.deliver("receipts-1", oms, 1);
+        exchange.deliver("receipts-1-1", oms, 1);
         assertThat(exchange.deliver("results-1", oms, 1)).isPresent();
         assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.ACCEPTED, Report.Kind.MISSED);
     }

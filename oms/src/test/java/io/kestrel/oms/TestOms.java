@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -24,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -86,7 +89,14 @@ final class TestOms {
     boolean offer(String stream, Block block) {
         Block copy = block.copy();
         long now = timeMs;
+        if (stream.startsWith("results-")) {
+            return offer(stream, Excerpt.of(copy, group, new Writer())) == null;
+        }
         return input(to -> to.onBlock(stream, copy, now));
+    }
+
+    NodeMessage.@Nullable Refusal offer(String stream, Excerpt excerpt) {
+        return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))).orElse(null);
     }
 
     OmsReply change(OmsChange change) {

@@ -27,9 +27,9 @@ public final class StreamCsv {
     private final Consumer<StringBuilder> fields;
 
     public StreamCsv(String stream) {
-        if (!stream.matches("(results|trades|receipts|reports|orders" + NUMBER + ")" + NUMBER)) {
+        if (!stream.matches("(results|trades|reports|(orders|receipts)" + NUMBER + ")" + NUMBER)) {
             throw new IllegalArgumentException("'" + stream + "' is not the name of a stream, such as results-1, "
-                    + "trades-1, orders-1-1, receipts-1 or reports-1");
+                    + "trades-1, orders-1-1, receipts-1-1 or reports-1");
         }
         switch (Streams.kind(stream)) {
             case "results" -> {

@@ -53,6 +53,17 @@ public sealed interface NodeMessage {
     @Tag(41)
     record Messages(long subscription, Block block) implements NodeMessage {}
 
+    /** Follows a results stream as {@link Subscribe} does, but is sent only what concerns one order-management group. */
+    @Tag(60)
+    record SubscribeFor(long subscription, String stream, long afterId, int omsGroup) implements NodeMessage {
+        public Subscribe whole() {
+            return new Subscribe(subscription, stream, afterId, Long.MAX_VALUE);
+        }
+    }
+
+    @Tag(61)
+    record Picked(long subscription, Excerpt excerpt) implements NodeMessage {}
+
     /** The reader has dealt with this many bytes of messages since it subscribed. */
     @Tag(42)
     record Credit(long subscription, long bytes) implements NodeMessage {}
@@ -112,6 +123,10 @@ public sealed interface NodeMessage {
     @Tag(54)
     record Revoke(long call, Identity key) implements Control {}
 
+    /** Has a new order-management group read results from here on. It does nothing once the group has sent orders there. */
+    @Tag(62)
+    record StartReading(long call, String stream, Position after) implements Control {}
+
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {
         NOT_LEADER,
@@ -120,7 +135,9 @@ public sealed interface NodeMessage {
         /** The block does not start at the tail, or its epoch was never fenced. */
         OUT_OF_ORDER,
         /** The receiver does not take this stream, or not yet. */
-        NOT_WANTED
+        NOT_WANTED,
+        /** An excerpt lacks a result that concerns the receiver. */
+        INCOMPLETE
     }
 
     /** Why a node cannot supply a range. */

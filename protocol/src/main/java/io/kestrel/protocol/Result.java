@@ -13,6 +13,8 @@ public final class Result {
 
     private static final Kind[] KINDS = Kind.values();
 
+    public final Addressees to = new Addressees();
+
     public Kind kind = Kind.FILL;
 
     /** The causing request's position in its matching group's input. */
@@ -34,7 +36,7 @@ public final class Result {
     public long quantity;
 
     public void write(Writer out) {
-        out.u8(kind.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0));
+        to.write(kind.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);
         out.varint(sequence).varint(instrument).varint(account).varint(request);
         if (kind == Kind.FILL) {
             out.varint(makerAccount).varint(makerRequest).varint(price);
@@ -45,7 +47,7 @@ public final class Result {
     }
 
     public Result read(Reader in) {
-        int head = in.u8();
+        int head = to.read(in);
         kind = KINDS[head & 3];
         takerBuys = (head & 4) != 0;
         sequence = in.varint();

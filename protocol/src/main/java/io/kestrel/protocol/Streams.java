@@ -9,9 +9,9 @@ public final class Streams {
         return "orders-" + omsGroup + "-" + matchingGroup;
     }
 
-    /** {@link Receipt}s, from a matching group straight to every order-management group. */
-    public static String receipts(int matchingGroup) {
-        return "receipts-" + matchingGroup;
+    /** {@link Receipt}s, from a matching group straight to the order-management group whose orders they answer. */
+    public static String receipts(int matchingGroup, int omsGroup) {
+        return "receipts-" + matchingGroup + "-" + omsGroup;
     }
 
     /** {@link Result}s, from a matching group to the bus. */
@@ -44,7 +44,7 @@ public final class Streams {
         return Integer.parseInt(name.split("-", -1)[1]);
     }
 
-    /** The last number in a name: for orders, the matching group that receives them. */
+    /** The last number in a name: for orders and receipts, the group that receives them. */
     public static int destination(String name) {
         return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
     }

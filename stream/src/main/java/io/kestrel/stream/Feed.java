@@ -1,8 +1,11 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Writer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one subscription from a buffer: every message of the range in order, or else an explicit error. */
 public final class Feed {
@@ -12,6 +15,10 @@ public final class Feed {
     private final MessageBuffer buffer;
     private final Consumer<NodeMessage> reader;
     private final Cursor cursor;
+    /** Set if the reader gets only the results of one order-management group. */
+    private @Nullable Writer picked;
+
+    private int omsGroup;
     private long sentBytes;
     private long creditedBytes;
     private boolean over;
@@ -24,6 +31,12 @@ public final class Feed {
         if (request.afterId() > buffer.lastId() || (!follows() && request.lastId() > buffer.lastId())) {
             end(cursor.isTrimmed() ? NodeMessage.Absence.TRIMMED : NodeMessage.Absence.NOT_YET_WRITTEN);
         }
+    }
+
+    public Feed(NodeMessage.SubscribeFor request, MessageBuffer buffer, Consumer<NodeMessage> reader) {
+        this(request.whole(), buffer, reader);
+        picked = new Writer();
+        omsGroup = request.omsGroup();
     }
 
     public boolean follows() {
@@ -55,7 +68,11 @@ public final class Feed {
         Block block = sentBytes - creditedBytes < NodeMessage.Subscribe.WINDOW_BYTES
                 ? cursor.next(request.lastId(), BLOCK_BYTES)
                 : null;
-        if (block != null) {
+        if (block != null && picked != null) {
+            Excerpt excerpt = Excerpt.of(block, omsGroup, picked);
+            sentBytes += excerpt.windowBytes();
+            reader.accept(new NodeMessage.Picked(request.subscription(), excerpt));
+        } else if (block != null) {
             sentBytes += block.messages().capacity();
             reader.accept(new NodeMessage.Messages(request.subscription(), block));
         } else if (!follows() && cursor.isAtHole()) {

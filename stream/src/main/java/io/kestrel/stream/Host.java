@@ -78,7 +78,9 @@ public final class Host implements StateMachine {
                 refusal = inlet.append(append.block(), machine, timeMs);
             }
         } else if (command instanceof LogCommand.Intake intake) {
-            refusal = open(intake.stream()).append(intake.block(), machine, timeMs);
+            refusal = open(intake.stream()).take(intake.excerpt(), machine);
+        } else if (command instanceof LogCommand.StartReading start && machine.mayPassOver(start.stream())) {
+            open(start.stream()).passOver(start.after());
         } else if (command instanceof LogCommand.Fence fence) {
             refusal = open(fence.stream()).fence(fence.epoch());
         } else if (command instanceof LogCommand.Trim trim) {

@@ -2,6 +2,7 @@ package io.kestrel.stream;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -53,6 +54,21 @@ public final class Inlet {
         NodeMessage.Refusal refusal = check(epoch);
         staleRefusals += refusal == NodeMessage.Refusal.STALE_TERM ? 1 : 0;
         return refusal;
+    }
+
+    NodeMessage.@Nullable Refusal take(Excerpt excerpt, Machine machine) {
+        NodeMessage.Refusal refusal =
+                excerpt.after().equals(tail) ? machine.onExcerpt(stream, excerpt) : NodeMessage.Refusal.OUT_OF_ORDER;
+        if (refusal == null) {
+            tail = excerpt.last();
+        }
+        return refusal;
+    }
+
+    void passOver(Position through) {
+        if (through.id() > tail.id()) {
+            tail = through;
+        }
     }
 
     NodeMessage.@Nullable Refusal append(Block block, Machine machine, long timeMs) {

@@ -2,9 +2,12 @@ package io.kestrel.stream;
 
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Writer;
 import org.jspecify.annotations.Nullable;
 
-/** On a leader, copies a stream from the bus into the log. The inlet's tail is the cursor, committed with its effects. */
+/** On a leader, copies its share of a results stream from the bus into the log. The inlet's tail is the cursor, committed with its effects. */
 public final class Intake {
     private static final long RETRY_NS = 2_000_000;
     private static final long FAILED_RETRY_NS = 1_000_000_000;
@@ -12,6 +15,8 @@ public final class Intake {
 
     private final Platform platform;
     private final String stream;
+    private final int omsGroup;
+    private final Writer picked = new Writer();
     private final Source source;
     private final Host host;
     private final Proposer proposer;
@@ -21,7 +26,8 @@ public final class Intake {
     private long nextCommitNs;
     private String trouble = "";
 
-    public Intake(Platform platform, String stream, Source source, Host host, Proposer proposer) {
+    public Intake(Platform platform, String stream, int omsGroup, Source source, Host host, Proposer proposer) {
+        this.omsGroup = omsGroup;
         this.platform = platform;
         this.stream = stream;
         this.source = source;
@@ -42,7 +48,7 @@ public final class Intake {
     }
 
     public void poll(long nowNs) {
-        if (leading && reading == null && nowNs - retryNs >= 0 && host.machine().receives(stream)) {
+        if (leading && reading == null && nowNs - retryNs >= 0) {
             reading = new Reading();
             source.readAfter(host.inlet(stream).tail(), reading);
         }
@@ -63,25 +69,38 @@ public final class Intake {
 
     private final class Reading implements Source.Sink {
         private boolean refused;
+        private boolean incomplete;
         private int unapplied;
 
         @Override
         public void onBlock(Block block) {
+            propose(Excerpt.of(block, omsGroup, picked), block.messages().capacity());
+        }
+
+        @Override
+        public void onExcerpt(Excerpt excerpt) {
+            propose(excerpt, excerpt.windowBytes());
+        }
+
+        private void propose(Excerpt excerpt, int bytes) {
             if (refused) {
                 return;
             }
-            int bytes = block.messages().capacity();
-            trouble = "";
             unapplied++;
-            proposer.propose(new LogCommand.Intake(stream, block), applied -> onApplied(applied, bytes));
+            proposer.propose(new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, bytes));
         }
 
         /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */
         private void onApplied(Applied applied, int bytes) {
             unapplied--;
             refused |= applied.refusal() != null;
+            incomplete |= applied.refusal() == NodeMessage.Refusal.INCOMPLETE;
             if (this.equals(reading) && !refused) {
+                trouble = "";
                 source.credit(bytes);
+            } else if (this.equals(reading) && unapplied == 0 && incomplete) {
+                onFailure("a result for this group is missing after ID "
+                        + host.inlet(stream).tail().id());
             } else if (this.equals(reading) && unapplied == 0) {
                 restart(RETRY_NS);
             }

@@ -4,6 +4,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Tag;
 import org.agrona.DirectBuffer;
@@ -19,9 +20,13 @@ public sealed interface LogCommand {
     @Tag(2)
     record Append(String stream, Epoch epoch, Block block) implements LogCommand {}
 
-    /** A block that this group's own leader read from the bus. It counts only if it starts at the tail. */
+    /** What this group's own leader read from the bus. It counts only if it starts at the tail. */
     @Tag(3)
-    record Intake(String stream, Block block) implements LogCommand {}
+    record Intake(String stream, Excerpt excerpt) implements LogCommand {}
+
+    /** Moves the tail forward, if the machine has no need of what lies between. */
+    @Tag(20)
+    record StartReading(String stream, Position after) implements LogCommand {}
 
     @Tag(4)
     record Trim(String stream, Position through) implements LogCommand {}

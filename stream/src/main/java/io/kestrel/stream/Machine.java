@@ -2,10 +2,13 @@ package io.kestrel.stream;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logic of one kind of group: deterministic, with no I/O, clock or thread. Every node gives it the same committed
@@ -22,6 +25,20 @@ public interface Machine {
      * @return false, having changed nothing, if they must wait; they will be offered again
      */
     boolean onBlock(String stream, Block block, long timeMs);
+
+    /**
+     * Takes what concerns this group of the next range of a stream on the bus.
+     *
+     * @return null, or why it was not taken, having changed nothing
+     */
+    default NodeMessage.@Nullable Refusal onExcerpt(String stream, Excerpt excerpt) {
+        return NodeMessage.Refusal.NOT_WANTED;
+    }
+
+    /** Whether nothing that a stream on the bus holds so far can concern this group. */
+    default boolean mayPassOver(String stream) {
+        return false;
+    }
 
     /** Takes a gateway's batch. */
     default void onSubmit(DirectBuffer batch, long timeMs) {}

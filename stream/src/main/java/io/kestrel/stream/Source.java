@@ -1,6 +1,7 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Position;
 
 /** Where a group reads a stream that another has published. Calls and callbacks are on the loop. */
@@ -23,6 +24,9 @@ public interface Source {
     interface Sink {
         /** The block follows the last one, and is valid only during the call. */
         void onBlock(Block block);
+
+        /** The same from a source that can pick out the reading group's results itself. */
+        void onExcerpt(Excerpt excerpt);
 
         /** The reading is over: the next message is trimmed, or differs from what the reader has seen. */
         void onFailure(String cause);

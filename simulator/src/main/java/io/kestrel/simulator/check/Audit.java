@@ -82,13 +82,16 @@ public final class Audit {
     }
 
     private List<Request> inputOf(int group) {
+        List<Receipt> receipts = new ArrayList<>();
         List<Queue<Request>> orders = new ArrayList<>();
         for (int oms = 1; oms <= omsGroups; oms++) {
+            receipts.addAll(wiretap.stream(Streams.receipts(group, oms)).decode(Receipt.CODEC::read));
             orders.add(
                     new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(in -> new Request().read(in))));
         }
         List<Request> input = new ArrayList<>();
-        for (Receipt receipt : wiretap.stream(Streams.receipts(group)).decode(Receipt.CODEC::read)) {
+        receipts.sort(Comparator.comparingLong(Receipt::firstSequence));
+        for (Receipt receipt : receipts) {
             Queue<Request> sent = orders.get(receipt.omsGroup() - 1);
             if (receipt.firstSequence() != input.size() + 1 || receipt.count() > sent.size()) {
                 throw new Violation(Rule.EXACTLY_ONCE, receipt + " came after sequence " + input.size());

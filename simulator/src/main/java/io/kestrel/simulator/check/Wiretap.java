@@ -3,7 +3,9 @@ package io.kestrel.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
 import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimLink;
@@ -80,8 +82,18 @@ public final class Wiretap {
             readings.put(
                     new OnLink(link.peer(), "", subscribe.subscription()),
                     new Reading(subscribe.stream(), subscribe.afterId(), subscribe.lastId()));
+        } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
+            check(link, subscribe.whole());
+        } else if (message instanceof NodeMessage.Picked picked) {
+            Excerpt excerpt = picked.excerpt();
+            StreamRecord stream =
+                    advance(sender, new OnLink(link, "", picked.subscription()), excerpt.after(), excerpt.last());
+            stream.see(sender, excerpt.after());
+            stream.see(sender, excerpt.last());
         } else if (message instanceof NodeMessage.Messages messages) {
-            onMessages(sender, new OnLink(link, "", messages.subscription()), messages.block());
+            Block block = messages.block();
+            advance(sender, new OnLink(link, "", messages.subscription()), block.after(), block.last())
+                    .see(sender, block);
         } else if (message instanceof NodeMessage.Leadership claim && claim.leading()) {
             String term = "term " + claim.term() + " of " + groups.get(link.local());
             Host rival = leaders.put(term, link.local());
@@ -91,15 +103,14 @@ public final class Wiretap {
         }
     }
 
-    private void onMessages(String sender, OnLink subscription, Block block) {
+    private StreamRecord advance(String sender, OnLink subscription, Position after, Position last) {
         Reading reading = requireNonNull(readings.get(subscription));
-        if (block.after().id() != reading.afterId() || block.last().id() > reading.lastId()) {
+        if (after.id() != reading.afterId() || last.id() > reading.lastId()) {
             throw new Violation(
                     Rule.WHOLE_RANGES,
-                    sender + " answered " + reading + " with the IDs after "
-                            + block.after().id() + " through " + block.last().id());
+                    sender + " answered " + reading + " with the IDs after " + after.id() + " through " + last.id());
         }
-        stream(reading.stream()).see(sender, block);
-        readings.put(subscription, new Reading(reading.stream(), block.last().id(), reading.lastId()));
+        readings.put(subscription, new Reading(reading.stream(), last.id(), reading.lastId()));
+        return stream(reading.stream());
     }
 }

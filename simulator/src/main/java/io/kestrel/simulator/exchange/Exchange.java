@@ -272,8 +272,7 @@ public final class Exchange {
     private boolean isConsumed(NodeStatus.Output output, List<NodeStatus.Input> inputs) {
         String stream = output.name();
         int readingGroups = switch (Streams.kind(stream)) {
-            case "orders", "trades" -> 1;
-            case "receipts" -> shape.omsGroups();
+            case "orders", "receipts", "trades" -> 1;
             case "results" -> shape.omsGroups() + 1;
             default -> 0;
         };

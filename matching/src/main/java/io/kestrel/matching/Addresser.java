@@ -1,0 +1,85 @@
+package io.kestrel.matching;
+
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Addressees;
+import io.kestrel.protocol.Result;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.stream.Outbox;
+
+/** Knows which order-management group each order came from, and fills in the {@link Addressees} of its results. */
+final class Addresser {
+    private static final int ACCOUNTS_PER_WORD = Long.BYTES;
+
+    private final Outbox results;
+    /** By group, the ID of its last result and the last sequence that it was given. */
+    private final LongArray lastResults;
+
+    private final LongArray lastSequences;
+    /** A byte for each account that has had a resting order: its group, less one. */
+    private final LongArray accountGroups;
+    /** Until a second group is heard from, results name none, and cost no more than with one. */
+    private final LongArray naming;
+
+    private int group;
+    private boolean named;
+    private long blockAfterId;
+
+    Addresser(Memory memory, Outbox results) {
+        this.results = results;
+        lastResults = memory.array(Addressees.MAX_GROUP + 1);
+        lastSequences = memory.array(Addressees.MAX_GROUP + 1);
+        accountGroups = memory.array(0);
+        naming = memory.array(1);
+    }
+
+    void beginBlock(int omsGroup) {
+        if (omsGroup != 1) {
+            naming.set(0, 1);
+        }
+        group = omsGroup;
+        named = naming.get(0) != 0;
+        blockAfterId = results.lastId();
+    }
+
+    void endBlock(long lastSequence) {
+        lastSequences.set(group, lastSequence);
+        if (results.lastId() > blockAfterId) {
+            lastResults.set(group, results.lastId());
+        }
+    }
+
+    void onResting(int account) {
+        if (named && groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
+            long change = group - groupOf(account);
+            accountGroups.grow(account / ACCOUNTS_PER_WORD + 1);
+            accountGroups.add(account / ACCOUNTS_PER_WORD, change << shiftOf(account));
+        }
+    }
+
+    /** Addresses the result that is about to be written. Every result of a block concerns the block's group. */
+    void address(Result result) {
+        Addressees to = result.to;
+        to.group = named ? group : 0;
+        if (named) {
+            long previousId = results.lastId();
+            to.back = previousId > blockAfterId ? 1 : previousId + 1 - lastResults.get(group);
+            int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : group;
+            to.makerGroup = makerGroup == group ? 0 : makerGroup;
+            if (makerGroup != group) {
+                to.makerBack = previousId + 1 - lastResults.get(makerGroup);
+                to.makerLag = result.sequence - lastSequences.get(makerGroup);
+                lastResults.set(makerGroup, previousId + 1);
+            }
+        }
+    }
+
+    private int groupOf(int account) {
+        int word = account / ACCOUNTS_PER_WORD;
+        return 1 + (word < accountGroups.length() ? (int) (accountGroups.get(word) >>> shiftOf(account) & 0xFF) : 0);
+    }
+
+    private static int shiftOf(int account) {
+        return account % ACCOUNTS_PER_WORD * Byte.SIZE;
+    }
+}
