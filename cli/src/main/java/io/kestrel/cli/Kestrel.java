@@ -37,6 +37,7 @@ public final class Kestrel {
             // Separate hosts
             CreateCommand.class,
             FormatCommand.class,
+            AddGroupCommand.class,
             CertifyCommand.class,
             SetupCommand.class,
             // Funds

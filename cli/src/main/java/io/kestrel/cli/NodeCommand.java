@@ -12,6 +12,7 @@ import io.kestrel.monitoring.Probes;
 import io.kestrel.monitoring.WebServer;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.FileWatch;
 import io.kestrel.operations.Host;
 import io.kestrel.operations.Jvm;
 import io.kestrel.platform.Identity;
@@ -61,15 +62,16 @@ final class NodeCommand extends ClusterCommand {
             loop.log("starts on " + node.address() + " as pid "
                     + ProcessHandle.current().pid());
             Key key = cluster.key(new Identity(Scope.NODE, name, 1));
+            FileWatch watch = new FileWatch(cluster, loop::log);
             switch (node.group()) {
-                case NodeConfig.GATEWAY -> runGateway(cluster, loop, key);
-                case NodeConfig.LEDGER -> runLedger(cluster, loop);
-                default -> runReplica(cluster, loop, key);
+                case NodeConfig.GATEWAY -> runGateway(cluster, loop, key, watch);
+                case NodeConfig.LEDGER -> runLedger(cluster, loop, watch);
+                default -> runReplica(cluster, loop, key, watch);
             }
         }
     }
 
-    private void runReplica(Cluster cluster, EventLoop loop, Key key) throws IOException {
+    private void runReplica(Cluster cluster, EventLoop loop, Key key, FileWatch watch) throws IOException {
         ClusterConfig config = cluster.config();
         try (FileDisk disk = FileDisk.lock(config.node(name).dataDir())) {
             SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
@@ -81,12 +83,14 @@ final class NodeCommand extends ClusterCommand {
                 BusAccess kafka = new KafkaEndpoints(cluster.kafka(), margin, loop, loop::log);
                 node = loop.call(() -> new Node(loop, config, name, key, disk, witness, kafka));
             }
+            watch.onGrowth(loop, node::onGrowth);
+            watch.start();
             serve(cluster, loop, new Probes().add(loop, node::measure), node::refuses);
         }
     }
 
     /** Each loop reads every report, so a gateway takes more only where cores are spare. */
-    private void runGateway(Cluster cluster, EventLoop first, Key key) throws IOException {
+    private void runGateway(Cluster cluster, EventLoop first, Key key, FileWatch watch) throws IOException {
         ClusterConfig config = cluster.config();
         String host = config.node(name).address().host();
         long gateways = config.members(NodeConfig.GATEWAY).stream()
@@ -98,18 +102,22 @@ final class NodeCommand extends ClusterCommand {
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? first : first.sibling(name + "." + i);
             loop.execute(() -> loop.pace(GATEWAY_PACE_NS));
-            probes.add(
-                    loop, loop.call(() -> new Gateway(loop, config, name, key)).sessions()::measure);
+            Gateway gateway = loop.call(() -> new Gateway(loop, config, name, key));
+            probes.add(loop, gateway.sessions()::measure);
+            watch.onGrowth(loop, gateway.sessions()::onGrowth);
         }
-        TextPorts.open(first, cluster, config.node(name), key, probes);
+        TextPorts.open(first, cluster, config.node(name), key, probes, watch);
+        watch.start();
         serve(cluster, first, probes, revoked -> false);
     }
 
-    private void runLedger(Cluster cluster, EventLoop loop) throws IOException {
+    private void runLedger(Cluster cluster, EventLoop loop, FileWatch watch) throws IOException {
         Key key = cluster.key(LEDGER_KEY);
         try (Connections connections = new Connections(key, cluster.secrets().clientTls());
                 Bus bus = cluster.busOver(connections)) {
             Ledger ledger = loop.call(() -> new Ledger(loop, cluster.config(), name, bus));
+            watch.onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));
+            watch.start();
             serve(cluster, loop, new Probes().add(loop, ledger::measure), revoked -> false);
         }
     }

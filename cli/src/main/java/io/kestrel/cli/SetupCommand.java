@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Setup;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -9,7 +10,7 @@ import picocli.CommandLine.Command;
         description = "Register the consumers, instruments and accounts that the file names and the cluster lacks.")
 final class SetupCommand extends ClusterCommand {
     @Override
-    void run(Cluster cluster) {
+    void run(Cluster cluster) throws IOException {
         Setup.run(cluster);
         System.out.println("the cluster is set up");
     }

@@ -27,6 +27,12 @@ final class TapeCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int seconds = 10;
 
+    @Option(
+            names = "--ramp",
+            paramLabel = "N",
+            description = "The rate climbs evenly through the first N of the seconds. Default: 0.")
+    private int rampSeconds;
+
     @Option(names = "--instruments", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int instruments = 600;
 
@@ -38,7 +44,7 @@ final class TapeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Tape tape = Generator.generate(workload.toWorkload(rate, seconds, 0, instruments, accounts));
+        Tape tape = Generator.generate(workload.toWorkload(rate, seconds, rampSeconds, instruments, accounts));
         try (TableWriter csv = out == null
                 ? new TableWriter(new FileOutputStream(FileDescriptor.out), TapeFile.COLUMNS)
                 : TableWriter.create(out, TapeFile.COLUMNS)) {

@@ -6,6 +6,7 @@ import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.monitoring.Probes;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.FileWatch;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
@@ -17,7 +18,7 @@ final class TextPorts {
     private TextPorts() {}
 
     /** Opens those that the node has. */
-    static void open(EventLoop first, Cluster cluster, NodeConfig node, Key nodeKey, Probes probes) {
+    static void open(EventLoop first, Cluster cluster, NodeConfig node, Key nodeKey, Probes probes, FileWatch watch) {
         if (node.ports().fix() == 0 && node.ports().webSocket() == 0) {
             return;
         }
@@ -26,6 +27,7 @@ final class TextPorts {
             Tls tls = cluster.secrets().nodeTls(node);
             Sessions sessions = new Sessions(loop, cluster.config(), nodeKey);
             loop.add(sessions::poll);
+            watch.onGrowth(loop, sessions::onGrowth);
             probes.add(loop, sessions::measure);
             TextServer server = new TextServer(loop, cluster.secrets().keys(), sessions);
             String host = node.address().host();

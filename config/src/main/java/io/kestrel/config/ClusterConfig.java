@@ -21,7 +21,22 @@ public record ClusterConfig(
         String kafka,
         Tuning tuning,
         List<NodeConfig> nodes,
-        boolean tlsOnLoopback) {
+        boolean tlsOnLoopback,
+        Placement placement) {
+
+    /** A new cluster, whose streams are dealt to its bus groups. */
+    public ClusterConfig(
+            String id,
+            long generation,
+            int instruments,
+            int accounts,
+            String kafka,
+            Tuning tuning,
+            List<NodeConfig> nodes,
+            boolean tlsOnLoopback) {
+        this(id, generation, instruments, accounts, kafka, tuning, nodes, tlsOnLoopback, Placement.dealt(nodes));
+    }
+
     public ClusterConfig(
             String id,
             long generation,
@@ -89,6 +104,6 @@ public record ClusterConfig(
 
     /** The bus group that carries a stream. */
     public String busOf(String stream) {
-        return "bus-" + ((Streams.source(stream) - 1) % groups("bus") + 1);
+        return placement.busOf(stream);
     }
 }

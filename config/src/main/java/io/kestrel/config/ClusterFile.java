@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
@@ -49,13 +50,23 @@ public final class ClusterFile {
             throw new ConfigException(path + ":" + first.position().line() + ": " + first.getMessage());
         }
         Section top = new Section(path, toml, 1)
-                .allowing("id", "generation", "instruments", "accounts", "kafka", "tls_on_loopback", "tuning", "node");
+                .allowing(
+                        "id",
+                        "generation",
+                        "instruments",
+                        "accounts",
+                        "kafka",
+                        "tls_on_loopback",
+                        "tuning",
+                        "node",
+                        "stream");
         String id = top.text("id");
         if (!Streams.isValidName(id)) {
             throw top.error("id", "must be 1 to 64 lower-case letters, digits, dashes and underscores");
         }
         String kafka = top.text("kafka", "");
         Tuning usual = Tuning.defaultFor(kafka);
+        List<NodeConfig> nodes = readNodes(top.sections("node"), path);
         ClusterConfig config = new ClusterConfig(
                 id,
                 top.number("generation", 1, Long.MAX_VALUE, 1),
@@ -65,8 +76,9 @@ public final class ClusterFile {
                 top.section("tuning")
                         .map(table -> TuningTable.read(table, usual))
                         .orElse(usual),
-                readNodes(top.sections("node"), path),
-                top.flag("tls_on_loopback"));
+                nodes,
+                top.flag("tls_on_loopback"),
+                StreamTable.read(top.has("stream") ? top.sections("stream") : List.of(), nodes));
         checkGroups(config, top);
         return config;
     }
@@ -83,7 +95,7 @@ public final class ClusterFile {
                 + "\n" + TuningTable.write(config.tuning())
                 + config.nodes().stream()
                         .map(node -> "\n" + NodeTable.write(node, home))
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining()) + StreamTable.write(config.placement());
     }
 
     /** The text of a file with one more node. Its comments and layout are kept. */
@@ -91,10 +103,15 @@ public final class ClusterFile {
         return text.stripTrailing() + "\n\n" + NodeTable.write(node, home);
     }
 
+    /** The text of a file that places one more stream. */
+    public static String withStream(String text, String stream, String bus) {
+        return text.stripTrailing() + "\n" + StreamTable.write(new Placement(Map.of(stream, bus), Map.of()));
+    }
+
     /** The text of a file without one node's table. The rest is kept as it is. */
     public static String withoutNode(String text, String name) {
         return Arrays.stream(text.split("(?m)^(?=[ \\t]*\\[)", -1))
-                .filter(table -> !table.stripLeading().startsWith("[[")
+                .filter(table -> !Toml.parse(table).isArray("node")
                         || !name.equals(requireNonNull(Toml.parse(table).getArray("node"))
                                 .getTable(0)
                                 .getString("name")))

@@ -32,6 +32,7 @@ public final class Ledger {
     private final Platform platform;
     private final ClusterConfig config;
     private final String name;
+
     private final Database database;
     private final Worker auditor;
     private final Map<String, Poster.Progress> progress = new LinkedHashMap<>();
@@ -45,10 +46,17 @@ public final class Ledger {
         this.database = Database.of(config.node(name));
         this.auditor = platform.worker("audit");
         platform.network().listen(config.node(name).address(), MAX_REQUEST_BYTES, new Requests());
-        for (int group = 1; group <= config.groups("oms"); group++) {
+        onGrowth(config, bus);
+    }
+
+    /** Starts posting the streams that the file gives this ledger, and that it does not post yet. */
+    public void onGrowth(ClusterConfig grown, Bus bus) {
+        for (int group = 1; group <= grown.groups("oms"); group++) {
             String stream = Streams.trades(group);
-            progress.put(stream, new Poster.Progress(Position.START, "opening the database"));
-            keepPosting(stream, platform.worker(stream), new Poster(database, bus, config.id(), group));
+            if (grown.placement().isPostedBy(stream, name) && !progress.containsKey(stream)) {
+                progress.put(stream, new Poster.Progress(Position.START, "opening the database"));
+                keepPosting(stream, platform.worker(stream), new Poster(database, bus, config.id(), group));
+            }
         }
     }
 

@@ -51,7 +51,7 @@ final class Addresser {
 
     void onResting(int account) {
         if (named && groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
-            long change = group - groupOf(account);
+            long change = (long) group - groupOf(account);
             accountGroups.grow(account / ACCOUNTS_PER_WORD + 1);
             accountGroups.add(account / ACCOUNTS_PER_WORD, change << shiftOf(account));
         }

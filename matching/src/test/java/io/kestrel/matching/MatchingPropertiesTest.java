@@ -33,6 +33,7 @@ class MatchingPropertiesTest {
                 venue.trade(flow.nextBlock());
             }
             Image image = venue.machine.image();
+            long resultId = venue.lastResultId();
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             List<List<Request>> blocks = new ArrayList<>();
             List<List<String>> results = new ArrayList<>();
@@ -45,6 +46,7 @@ class MatchingPropertiesTest {
                 bytes.write(chunk.array(), 0, chunk.position());
             }
 
+            venue.rewindResultsTo(resultId);
             MatchingMachine restored = venue.newMachine();
             restored.restore(new ByteArrayInputStream(bytes.toByteArray()));
 

@@ -27,6 +27,17 @@ final class Venue {
         return new MatchingMachine(1, name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()));
     }
 
+    long lastResultId() {
+        return requireNonNull(outboxes.get("results-1")).lastId();
+    }
+
+    /** Puts the results stream back to where a snapshot left it, as a node does. */
+    void rewindResultsTo(long id) {
+        MemoryOutbox results = new MemoryOutbox();
+        results.append(new Block(Position.START, new Position(id, 0), new Writer().view()));
+        outboxes.put("results-1", results);
+    }
+
     /** Applies one block to both, checks that they agree, and returns its results. */
     List<String> trade(List<Request> requests) {
         List<String> expected = new ArrayList<>();

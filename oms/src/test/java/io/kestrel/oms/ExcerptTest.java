@@ -15,6 +15,7 @@ import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Three groups trade on one book, and each is given only its own results. */

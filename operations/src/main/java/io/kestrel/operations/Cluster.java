@@ -116,9 +116,14 @@ public final class Cluster implements AutoCloseable {
 
     /** The bus that the file names, reached with some other key. The caller closes it. */
     public Bus busOver(Connections through) {
+        return busOver(through, config);
+    }
+
+    /** The same, once groups have been added to the file. */
+    public Bus busOver(Connections through, ClusterConfig grown) {
         return config.kafka().isEmpty()
-                ? through.bus(stream -> config.members(config.busOf(stream)))
-                : new KafkaBus(kafka(), config.publishedStreams());
+                ? through.bus(stream -> grown.members(grown.busOf(stream)))
+                : new KafkaBus(kafka(), grown.publishedStreams());
     }
 
     /** How to reach the Kafka that the file names. Its client settings may hold passwords, so they are secrets. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The shape of a new cluster. What is not set is chosen to suit the machine. */
 public final class Layout {
     public static final int DEFAULT_PORT = 7400;
-    private static final int MAX_GROUPS = 64;
+    static final int MAX_GROUPS = 64;
     private static final int MAX_GATEWAYS = 256;
     /** Leaves room under a limit of 20,000 sockets for the traders of a gateway that has died. */
     private static final int ACCOUNTS_PER_GATEWAY = 14_000;

@@ -4,6 +4,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Streams;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,17 @@ public final class Setup {
 
     private Setup() {}
 
-    public static void run(Cluster cluster) {
+    public static void run(Cluster cluster) throws IOException {
         // Consumers come first: nothing trades until instruments are listed, so none of them can miss a message.
         registerConsumers(cluster);
+        Newcomers newcomers = new Newcomers(cluster);
+        newcomers.startReading();
         Venue venue = cluster.venue();
-        venue.shareSupplyCap();
         venue.listNumberedInstruments(cluster.config().instruments());
+        newcomers.copySettings();
+        newcomers.copyRevocations();
+        // Last, because a group that has its cap counts as ready for accounts.
+        venue.shareSupplyCap();
         if (cluster.config().accounts() > 0) {
             venue.addAccounts(1, cluster.config().accounts(), 0);
         }

@@ -93,6 +93,12 @@ public final class Venue {
         if (omsGroup < 0 || omsGroup > groups.size()) {
             throw new IllegalArgumentException("the cluster has no group oms-" + omsGroup);
         }
+        for (int group = 1; group <= groups.size(); group++) {
+            if ((omsGroup == 0 || omsGroup == group)
+                    && groups.get(group - 1).venue().supplyCap() == 0) {
+                throw new KestrelException("oms-" + group + " is not set up yet; run kestrel setup");
+            }
+        }
         BitSet missing = new BitSet();
         missing.set(first, last + 1);
         groups.forEach(group ->
@@ -140,7 +146,7 @@ public final class Venue {
         }
     }
 
-    private static List<OmsReply.Listing> instrumentsOf(OmsClient group) {
+    public static List<OmsReply.Listing> instrumentsOf(OmsClient group) {
         List<OmsReply.Listing> all = new ArrayList<>();
         for (boolean more = true; more; ) {
             int afterId =

@@ -18,8 +18,10 @@ final class Placement {
 
     private long clock;
 
-    Placement(List<OmsGroup> groups) {
-        groups.forEach(group -> views.add(new View(group)));
+    void add(OmsGroup group) {
+        View view = new View(group);
+        views.add(view);
+        view.refresh();
     }
 
     void place(Session session) {

@@ -21,20 +21,28 @@ public final class Sessions {
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 
     final Platform platform;
-    final Placement placement;
+    final Placement placement = new Placement();
     final Traffic traffic;
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
+    private final Key nodeKey;
     private int longQueues;
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
         this.traffic = new Traffic(platform);
-        for (int number = 1; number <= config.groups("oms"); number++) {
-            groups.add(new OmsGroup(platform, config, number, nodeKey));
+        this.nodeKey = nodeKey;
+        onGrowth(config);
+    }
+
+    /** Links to the order-management groups that are new in the cluster's file. */
+    public void onGrowth(ClusterConfig config) {
+        while (groups.size() < config.groups("oms")) {
+            OmsGroup group = new OmsGroup(platform, config, groups.size() + 1, nodeKey);
+            groups.add(group);
+            placement.add(group);
         }
-        this.placement = new Placement(groups);
     }
 
     /** Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. */

@@ -8,7 +8,7 @@ public final class Catalogue {
     private static final List<String> WHOLE = List.of("cluster");
     private static final List<String> GROUPS = List.of("matching-1", "oms-1", "bus-1");
     private static final List<String> BACKLOGS = List.of("results-1", "trades-2", "orders-1-1");
-    private static final List<String> FENCED = List.of("results-1", "trades-2", "orders-1-1", "receipts-1");
+    private static final List<String> FENCED = List.of("results-1", "trades-2", "orders-1-1", "receipts-1-1");
 
     public static final List<Exercise> ALL = List.of(
             plain(

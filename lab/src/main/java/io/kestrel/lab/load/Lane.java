@@ -7,7 +7,6 @@ import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderLoop;
 import io.kestrel.client.TraderOptions;
 import io.kestrel.client.TraderSession;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.lab.check.AnswerRow;
 import io.kestrel.lab.check.Waits;
 import io.kestrel.lab.csv.Table;
@@ -15,12 +14,10 @@ import io.kestrel.lab.load.Scoreboard.Counter;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
 import io.kestrel.operations.Cluster;
-import io.kestrel.platform.Address;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.protocol.CloseCause;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
@@ -57,7 +54,7 @@ final class Lane implements DutyCycle {
     private final Scoreboard scoreboard;
     private final EventLoop loop;
     private final TraderLoop traders;
-    private final List<Address> gateways;
+    private final GatewayChoice gateways;
     private final List<Key> keys;
     private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
     private final Request request = new Request();
@@ -70,7 +67,14 @@ final class Lane implements DutyCycle {
     private boolean holdsTurn;
     private boolean complained;
 
-    Lane(int index, Tape tape, boolean inOrder, Scoreboard scoreboard, EventLoop loop, Cluster cluster) {
+    Lane(
+            int index,
+            Tape tape,
+            boolean inOrder,
+            Scoreboard scoreboard,
+            EventLoop loop,
+            Cluster cluster,
+            GatewayChoice gateways) {
         this.index = index;
         this.tape = tape;
         this.inOrder = inOrder;
@@ -78,9 +82,7 @@ final class Lane implements DutyCycle {
         this.loop = loop;
         loop.pace(inOrder ? 0 : PACE_NS);
         traders = new TraderLoop(loop);
-        gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
-                .map(Member::address)
-                .toList();
+        this.gateways = gateways;
         keys = IntStream.of(new TapeIndex(tape).accounts())
                 .mapToObj(cluster::tradeKey)
                 .toList();
@@ -174,7 +176,7 @@ final class Lane implements DutyCycle {
         long shift = NOT_LOGGED_ON;
 
         Account(Key key) {
-            session = traders.open(gateways, key, OPTIONS, this);
+            session = traders.open(gateways.of(TraderSession.accountOf(key.identity())), key, OPTIONS, this);
         }
 
         @Override

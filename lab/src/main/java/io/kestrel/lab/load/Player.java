@@ -32,10 +32,11 @@ public final class Player {
         boolean inOrder = parent.readBoolean();
         List<EventLoop> loops = new ArrayList<>();
         List<Lane> lanes = new ArrayList<>();
+        GatewayChoice gateways = new GatewayChoice(cluster);
         for (int left = parent.readInt(); left > 0; left--) {
             int index = parent.readInt();
             EventLoop loop = EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Player::fail);
-            Lane lane = new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster);
+            Lane lane = new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster, gateways);
             loop.execute(() -> loop.add(lane));
             loops.add(loop);
             lanes.add(lane);

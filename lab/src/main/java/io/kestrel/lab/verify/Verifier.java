@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.lab.check.BrokenPromiseException;
 import io.kestrel.ledger.Audit;
@@ -11,8 +12,10 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.Venue;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -47,6 +50,14 @@ public final class Verifier {
      */
     public static void verify(Cluster cluster, Consumer<String> findings) throws IOException {
         Verifier verifier = new Verifier(cluster, findings);
+        List<OmsClient> groups = cluster.venue().groups();
+        findings.accept(PlacementCheck.check(
+                groups.stream().map(OmsClient::venue).toList(),
+                groups.stream()
+                        .map(group -> Venue.instrumentsOf(group).stream()
+                                .map(OmsReply.Listing::instrument)
+                                .toList())
+                        .toList()));
         Drain drain = verifier.checkFunds();
         ClusterStatus status = cluster.status();
         status.nodes().stream()
@@ -113,7 +124,7 @@ public final class Verifier {
             findings.accept(agreed.summary());
             if (Streams.kind(stream).equals("trades") && agreed.end().isPresent()) {
                 for (NodeState ledger : status.group(NodeConfig.LEDGER)) {
-                    if (ledger.isHealthy()) {
+                    if (ledger.isHealthy() && cluster.config().placement().isPostedBy(stream, ledger.name())) {
                         checkLedger(ledger.config(), stream, agreed.end().get());
                     }
                 }

@@ -1,0 +1,70 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Groups join a cluster of real processes, none of which is restarted. */
+class GrowthTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void newGroupsOfEveryKindTradeWithTheOldOnes() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1")) {
+            local.ok("deposit --account 1 --asset 0 --id cash --amount 1000");
+            local.ok("deposit --account 2 --asset 1 --id stock --amount 10");
+            trade(local, 1, 2, 1);
+            local.awaitStatus(
+                    "a trim",
+                    status -> status.stream("results-1")
+                            .filter(stream -> stream.trimmedId() == 1)
+                            .isPresent());
+            local.ok("halt --instrument 2");
+            local.ok("revoke trade 22");
+
+            local.ok("add-group bus");
+            local.ok("add-group matching");
+            local.ok("add-group oms");
+            local.ok("add-instrument --instrument 9 --symbol BUSY --matching-group 2");
+            local.ok("add-accounts --from 21 --to 22 --oms-group 2");
+            local.ok("deposit --account 21 --asset 0 --id cash --amount 1000");
+            local.ok("deposit --account 2 --asset 9 --id busy --amount 10");
+            trade(local, 21, 2, 1);
+            trade(local, 21, 2, 9);
+            trade(local, 1, 2, 9);
+
+            assertThat(local.ok("verify")).anyMatch(line -> line.contains("each of the 2 trades of trades-2"));
+            assertThat(local.ok("balances")).contains("21,0,986,0", "21,1,1,0", "21,9,1,0", "2,0,28,0", "2,9,8,0");
+            try (Cluster cluster = local.open();
+                    TestTrader late = new TestTrader(cluster, cluster.tradeKey(21))) {
+                assertThat(cluster.config().publishedStreams())
+                        .map(cluster.config()::busOf)
+                        .containsExactly("bus-1", "bus-2", "bus-1", "bus-2");
+                assertThat(late.buy(2, 7, 1)).isEqualTo(Outcome.HALTED);
+                assertThat(cluster.venue()
+                                .groups()
+                                .get(1)
+                                .query(new OmsCall.GetRevocations(0), OmsReply.Revocations.class)
+                                .keys())
+                        .hasSize(1);
+            }
+        }
+    }
+
+    private static void trade(TestCluster local, int buyer, int seller, int instrument) throws IOException {
+        try (Cluster cluster = local.open();
+                TestTrader selling = new TestTrader(cluster, cluster.tradeKey(seller));
+                TestTrader buying = new TestTrader(cluster, cluster.tradeKey(buyer))) {
+            assertThat(selling.sell(instrument, 7, 1)).isEqualTo(Outcome.ACCEPTED);
+            assertThat(buying.buy(instrument, 7, 1)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+}

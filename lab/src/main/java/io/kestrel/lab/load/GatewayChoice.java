@@ -1,0 +1,50 @@
+package io.kestrel.lab.load;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The gateways that each account uses. A gateway reads all the reports of every group that it has a trader of, so once
+ * there are two for each order-management group, the groups take turns at them.
+ */
+final class GatewayChoice {
+    private static final int LEAST_FOR_A_GROUP = 2;
+
+    private record Pool(List<AccountRange> accounts, List<Address> gateways) {}
+
+    private final List<Address> all;
+    private final List<Pool> pools = new ArrayList<>();
+
+    GatewayChoice(Cluster cluster) {
+        all = cluster.config().members(NodeConfig.GATEWAY).stream()
+                .map(Member::address)
+                .toList();
+        int groups = cluster.config().groups("oms");
+        for (int group = 0; groups > 1 && all.size() >= LEAST_FOR_A_GROUP * groups && group < groups; group++) {
+            pools.add(new Pool(
+                    cluster.venue()
+                            .groups()
+                            .get(group)
+                            .within(Load.PATIENCE)
+                            .venue()
+                            .accounts(),
+                    IntStream.iterate(group, at -> at < all.size(), at -> at + groups)
+                            .mapToObj(all::get)
+                            .toList()));
+        }
+    }
+
+    List<Address> of(int account) {
+        return pools.stream()
+                .filter(pool -> pool.accounts.stream().anyMatch(range -> range.contains(account)))
+                .findFirst()
+                .map(Pool::gateways)
+                .orElse(all);
+    }
+}

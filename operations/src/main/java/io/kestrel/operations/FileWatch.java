@@ -1,0 +1,80 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterFile;
+import io.kestrel.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Tells a running process of groups that are added to the cluster's file. Other edits wait for its restart. */
+public final class FileWatch {
+    private static final long EVERY_NS = 500_000_000;
+
+    private final Path file;
+    private final Consumer<String> log;
+    private final List<Consumer<ClusterConfig>> listeners = new ArrayList<>();
+    private ClusterConfig config;
+    private String text = "";
+
+    public FileWatch(Cluster cluster, Consumer<String> log) {
+        this.file = cluster.file();
+        this.config = cluster.config();
+        this.log = log;
+    }
+
+    /** Add every listener before {@link #start}. */
+    public void onGrowth(Executor loop, Consumer<ClusterConfig> listener) {
+        listeners.add(grown -> loop.execute(() -> listener.accept(grown)));
+    }
+
+    public void start() {
+        Thread thread = new Thread(
+                () -> {
+                    while (true) {
+                        LockSupport.parkNanos(EVERY_NS);
+                        look();
+                    }
+                },
+                "file-watch");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void look() {
+        try {
+            String now = Files.readString(file);
+            if (!now.equals(text)) {
+                text = now;
+                adopt(ClusterFile.parse(now, file));
+            }
+        } catch (IOException beingReplaced) {
+            text = "";
+        } catch (ConfigException e) {
+            log.accept("ignoring the edited file: " + e.getMessage());
+        }
+    }
+
+    private void adopt(ClusterConfig edited) {
+        List<String> added = new ArrayList<>(edited.replicatedGroups());
+        added.removeAll(config.replicatedGroups());
+        if (!edited.id().equals(config.id()) || !edited.replicatedGroups().containsAll(config.replicatedGroups())) {
+            throw new ConfigException("it is of another cluster, or lacks a group");
+        }
+        for (String stream : config.publishedStreams()) {
+            if (!edited.busOf(stream).equals(config.busOf(stream))) {
+                throw new ConfigException(stream + " cannot move from " + config.busOf(stream));
+            }
+        }
+        if (!added.isEmpty()) {
+            config = edited;
+            log.accept("the cluster has grown by " + String.join(", ", added));
+            listeners.forEach(listener -> listener.accept(edited));
+        }
+    }
+}

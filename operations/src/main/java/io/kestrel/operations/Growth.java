@@ -1,0 +1,129 @@
+package io.kestrel.operations;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterFile;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Placement;
+import io.kestrel.platform.Address;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Adds a group to a cluster that may be running. */
+public final class Growth {
+    private static final List<String> KINDS = List.of("oms", "matching", "bus");
+
+    private Growth() {}
+
+    /**
+     * Writes the next group of a kind into the file, with certificates if they are needed, and returns its nodes.
+     *
+     * @param hosts its members' hosts, or empty for those of the first group of its kind
+     * @param firstPort or 0 for the one above all others
+     * @param busGroup where its stream goes, or 0 for the bus group that carries fewest
+     */
+    public static List<NodeConfig> describe(
+            Cluster cluster, String kind, List<String> hosts, int firstPort, int busGroup) throws IOException {
+        ClusterConfig config = cluster.config();
+        boolean onKafka = !config.kafka().isEmpty();
+        if (!KINDS.contains(kind) || (onKafka && kind.equals("bus"))) {
+            throw new IllegalArgumentException("the kind must be oms, matching or, without Kafka, bus; not " + kind);
+        }
+        if (config.groups(kind) >= Layout.MAX_GROUPS) {
+            throw new IllegalArgumentException("a cluster has at most " + Layout.MAX_GROUPS + " groups of a kind");
+        }
+        if (busGroup != 0 && (onKafka || kind.equals("bus"))) {
+            throw new IllegalArgumentException("--bus-group is for a group that publishes to the built-in bus");
+        }
+        String group = kind + "-" + (config.groups(kind) + 1);
+        List<NodeConfig> nodes = nodesOf(config, group, hosts, firstPort);
+        String text = Files.readString(cluster.file());
+        for (NodeConfig node : nodes) {
+            text = ClusterFile.withNode(
+                    text, node, requireNonNull(cluster.file().getParent()));
+        }
+        Optional<String> stream = Placement.streamOf(group);
+        if (stream.isPresent() && !onKafka) {
+            text = ClusterFile.withStream(text, stream.get(), busGroup == 0 ? emptiestBus(config) : "bus-" + busGroup);
+        }
+        if (ClusterFile.parse(text, cluster.file()).usesTls() != config.usesTls()) {
+            throw new IllegalArgumentException(
+                    "this cluster is on loopback without TLS, so it cannot grow to other hosts");
+        }
+        for (NodeConfig node : nodes) {
+            if (Ports.isLocal(node)) {
+                Ports.requireFree(node);
+            }
+        }
+        if (config.usesTls()) {
+            cluster.secrets().certificates().issue(nodes);
+        }
+        DurableFiles.write(cluster.file(), text);
+        return nodes;
+    }
+
+    /** Formats and starts the new nodes and runs the setup, if all are on this machine. Returns whether they are. */
+    public static boolean startHere(Cluster grown, List<NodeConfig> nodes) throws IOException {
+        for (NodeConfig node : nodes) {
+            if (!Ports.isLocal(node)) {
+                return false;
+            }
+        }
+        Creation.format(grown, nodes);
+        for (NodeConfig node : nodes) {
+            grown.process(node.name()).start();
+        }
+        Setup.run(grown);
+        return true;
+    }
+
+    private static List<NodeConfig> nodesOf(ClusterConfig config, String group, List<String> hosts, int firstPort) {
+        List<NodeConfig> models = config.nodes().stream()
+                .filter(node -> node.group().equals(Streams.kind(group) + "-1"))
+                .toList();
+        int size = hosts.isEmpty() ? models.size() : hosts.size();
+        if (!hosts.isEmpty() && size != 3 && size != 5) {
+            throw new IllegalArgumentException("--hosts must name 3 or 5 hosts, one for each member");
+        }
+        int port = firstPort != 0
+                ? firstPort
+                : 1
+                        + config.nodes().stream()
+                                .flatMap(node -> node.addresses().stream())
+                                .mapToInt(Address::port)
+                                .max()
+                                .orElseThrow();
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int i = 0; i < size; i++) {
+            NodeConfig model = models.get(i % models.size());
+            String name = group + "-" + (char) ('a' + i);
+            String host = hosts.isEmpty() ? model.address().host() : hosts.get(i);
+            nodes.add(new NodeConfig(
+                    name,
+                    group,
+                    new Address(host, port + i),
+                    model.dataDir().resolveSibling(name),
+                    model.heapMib(),
+                    "",
+                    NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : port + size + i)));
+        }
+        return nodes;
+    }
+
+    private static String emptiestBus(ClusterConfig config) {
+        List<String> used =
+                config.publishedStreams().stream().map(config::busOf).toList();
+        return IntStream.rangeClosed(1, config.groups("bus"))
+                .mapToObj(number -> "bus-" + number)
+                .min(Comparator.comparingInt(bus -> Collections.frequency(used, bus)))
+                .orElseThrow();
+    }
+}

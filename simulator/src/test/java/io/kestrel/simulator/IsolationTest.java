@@ -1,0 +1,53 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Settlement;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With two groups of each kind, the loss of a whole group delays only what that group holds. */
+class IsolationTest {
+    private final Scenario scenario =
+            new Scenario(new Shape(3, 2, 2, 2, Shape.of(3).tuning()));
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
+    void theOthersTradeOnWhileAGroupIsDead(String group) {
+        scenario.group(group).hosts().forEach(Host::crash);
+        assertThatTheFirstGroupsTrade();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
+    void theOthersTradeOnWhileAGroupIsFrozen(String group) {
+        scenario.group(group).hosts().forEach(Host::pause);
+        assertThatTheFirstGroupsTrade();
+    }
+
+    /** Ten seconds are longer than every timeout, so nothing is merely waiting to give up. */
+    private void assertThatTheFirstGroupsTrade() {
+        Settlement settlement = scenario.exchange.settlement();
+        Replica oms = scenario.awaitLeader("oms-1");
+        for (int round = 0; round < 5; round++) {
+            long settledId = settlement.committedId("trades-1");
+            for (int burst = 0; burst < 100; burst++) {
+                scenario.exchange.traders().send(3);
+                scenario.world.runFor(10 * World.MILLIS);
+            }
+            scenario.waitSeconds(1);
+            NodeStatus.Output orders = scenario.output(oms, "orders-1-1");
+            assertThat(orders.publishedId()).isEqualTo(orders.last().id());
+            assertThat(settlement.committedId("trades-1"))
+                    .isGreaterThan(settledId)
+                    .isEqualTo(scenario.output(oms, "trades-1").last().id());
+        }
+        assertThat(scenario.exchange.traders().pressureRefusals()).isZero();
+        scenario.healAndAudit();
+    }
+}
