@@ -103,9 +103,7 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         settings.put("enable.idempotence", true);
         settings.put("max.block.ms", STEP.toMillis());
         settings.put("delivery.timeout.ms", (int) STEP.toMillis());
-        // Each transaction is flushed, so lingering only fills batches.
-        settings.put("linger.ms", 5);
-        settings.put("batch.size", 128 << 10);
+        settings.put("send.buffer.bytes", -1);
         return settings;
     }
 
@@ -114,6 +112,10 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         Map<String, Object> settings = forProducer();
         settings.put("transactional.id", name(stream));
         settings.put("transaction.timeout.ms", 10_000);
+        // A broker replicates a connection's batches one at a time, so they are as large as it takes by default.
+        // Each transaction is flushed, so lingering only fills them.
+        settings.put("batch.size", 1_000_000);
+        settings.put("linger.ms", 100);
         return settings;
     }
 

@@ -35,6 +35,7 @@ public final class LocalKafka implements AutoCloseable {
     private final int firstPort;
     private final int count;
     private final Map<Integer, Process> running = new TreeMap<>();
+    private String heapFlags = "-Xmx1g";
 
     private LocalKafka(Path folder, int firstPort, int count) {
         this.folder = folder;
@@ -49,6 +50,8 @@ public final class LocalKafka implements AutoCloseable {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         var kafka =
                 new LocalKafka(Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+        // Benchmarks run on these, and should not wait for the brokers' heaps to grow.
+        kafka.heapFlags = "-Xms1g -Xmx1g -XX:+AlwaysPreTouch";
         kafka.startAll(false, String.join("\n", List.of(arguments).subList(3, arguments.length)));
         System.out.println("ready: " + kafka.bootstrap());
         Thread.currentThread().join();
@@ -89,7 +92,6 @@ public final class LocalKafka implements AutoCloseable {
         Path java = Path.of(System.getProperty("java.home"), "bin", "java");
         ProcessBuilder builder = new ProcessBuilder(
                         java.toString(),
-                        "-Xmx1g",
                         "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=warn",
                         "-Dorg.slf4j.simpleLogger.log.state.change.logger=info",
                         BrokerMain.class.getName(),
@@ -98,6 +100,7 @@ public final class LocalKafka implements AutoCloseable {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         folder.resolve(broker + ".log").toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("JDK_JAVA_OPTIONS", heapFlags);
         running.put(broker, builder.start());
         Files.writeString(
                 folder.resolve(broker + ".pid"),
