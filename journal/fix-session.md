@@ -39,8 +39,18 @@ first if a successor would give it the same sequence number. Up to 256 reports m
 replays as many before it answers the logon. Heartbeats and rejects follow from nothing, so they still wait, and hold
 back what is behind them. That leaves four commits. With the replay taken out, `FixTest` fails on a repeated ExecID.
 
-The fourth commit could go if notes travelled in the same batches as requests. That was not built: a save would have
-to stay atomic across batches.
+From due to accepted, p50 / p99 in ms: medians of three alternating runs of `./kestrel bench-access --seconds 3
+--warm-up 3` on 32 EPYC cores. Other work landed between the two commits, so the binary protocol is the yardstick.
+
+| | Save, then send (a6f84a3) | Send ahead (6dc52e4) |
+| --- | --- | --- |
+| FIX, 200 orders/s | 4.2 / 7.1 | 3.3 / 5.5 |
+| Binary, 200 orders/s | 2.8 / 4.2 | 2.9 / 4.2 |
+| FIX, 20,000 orders/s | 15.9 / 43.4 | 10.1 / 29.5 |
+| Binary, 20,000 orders/s | 5.4 / 11.5 | 5.5 / 12.5 |
+
+FIX is still the slowest way in. The fourth commit could go if notes travelled in the same batches as requests.
+That was not built: a save would have to stay atomic across batches.
 
 Sent messages cannot be kept for ever, and FIX has no acknowledgement. A TestRequest is answered only after everything
 before it, so it serves as one.
