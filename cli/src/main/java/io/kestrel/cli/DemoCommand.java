@@ -6,6 +6,7 @@ import io.kestrel.lab.bench.Fault;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.ScratchCluster;
 import io.kestrel.lab.tape.Workload;
+import io.kestrel.monitoring.console.Console;
 import io.kestrel.operations.Host;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +33,8 @@ final class DemoCommand implements Callable<Integer> {
         int length = WARM_UP_SECONDS + SECONDS;
         int rate = Benchmark.rateFor(host, length);
         Figures figures;
-        try (ScratchCluster scratch = cluster.create(Benchmark.connectionsFor(host))) {
+        try (ScratchCluster scratch = cluster.create(Benchmark.connectionsFor(host));
+                Console console = new Console(scratch.cluster(), 0)) {
             ClusterConfig config = scratch.cluster().config();
             System.out.printf(
                     Locale.ROOT,
@@ -40,6 +42,7 @@ final class DemoCommand implements Callable<Integer> {
                     host.cores(),
                     config.accounts(),
                     rate);
+            System.out.println("Watch it in the console, at " + console.url());
             Workload burst = new Workload(
                     Workload.Mix.BURST,
                     rate,

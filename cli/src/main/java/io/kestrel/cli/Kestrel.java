@@ -34,6 +34,8 @@ public final class Kestrel {
             NodeCommand.class,
             SyncCommand.class,
             TailCommand.class,
+            TraceCommand.class,
+            ConsoleCommand.class,
             // Separate hosts
             CreateCommand.class,
             FormatCommand.class,

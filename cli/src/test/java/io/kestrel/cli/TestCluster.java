@@ -58,6 +58,13 @@ final class TestCluster implements AutoCloseable {
         return run(command).lines();
     }
 
+    /** A file with the key of a scope and subject, such as {@code read risk}. */
+    Path keyFile(String scopeAndSubject) throws IOException {
+        return Files.writeString(
+                Files.createTempFile(dir, "kestrel-", ".key"),
+                ok("key " + scopeAndSubject).get(0));
+    }
+
     Cluster open() throws IOException {
         return Cluster.open(Cluster.fileIn(dir));
     }

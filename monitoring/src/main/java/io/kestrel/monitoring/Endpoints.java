@@ -45,6 +45,8 @@ public final class Endpoints {
         if (node.ports().http() == 0) {
             return Optional.empty();
         }
+        // The first reading loads classes on the loop, which is better done now than by a leader under load.
+        var unused = probes.read();
         boolean guarded = cluster.config().usesTls();
         var pages = new Endpoints(node, probes, guarded ? cluster.secrets().keys() : null, revoked);
         return Optional.of(new WebServer(

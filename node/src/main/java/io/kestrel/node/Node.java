@@ -105,7 +105,7 @@ public final class Node implements Link.Listener {
     }
 
     public void measure(Readings readings) {
-        NodeMetrics.measure(parts, routes, status(), sessions.values(), readings);
+        NodeMetrics.measure(parts, routes, sessions.values(), readings);
     }
 
     /** Whether this group has revoked a key. Any thread may ask. */

@@ -2,8 +2,6 @@ package io.kestrel.node;
 
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.Collection;
@@ -16,7 +14,14 @@ final class NodeMetrics {
 
     private NodeMetrics() {}
 
-    static void measure(Parts parts, Routes routes, NodeStatus status, Collection<Session> sessions, Readings out) {
+    static void measure(Parts parts, Routes routes, Collection<Session> sessions, Readings out) {
+        // Node.status() would also compute a digest, which no metric shows.
+        NodeStatus status = parts.replica()
+                .status(
+                        routes.intakeTrouble(),
+                        0,
+                        routes.outputs(),
+                        parts.host().inputs());
         for (String role : ROLES) {
             out.add(Metric.ROLE, role, role.equals(status.role()));
         }
@@ -66,13 +71,12 @@ final class NodeMetrics {
     }
 
     private static void measure(OmsMachine oms, Readings out) {
-        var venue = (OmsReply.Venue) OmsReply.CODEC.decode(oms.onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue())));
-        out.add(Metric.OPEN_ORDERS, venue.openOrders());
-        out.add(Metric.STRAY_RESULTS, venue.strayResults());
-        out.add(Metric.SKIPPED_ITEMS, venue.skippedItems());
-        out.add(Metric.QUEUE_ITEMS, "awaiting_receipt", venue.awaitingReceipt());
+        out.add(Metric.OPEN_ORDERS, oms.openOrders());
+        out.add(Metric.STRAY_RESULTS, oms.strayResults());
+        out.add(Metric.SKIPPED_ITEMS, oms.skippedItems());
         out.add(Metric.VENUE_PRESSURE, "0", oms.pressure(0).ordinal());
         for (int group : oms.matchingGroups()) {
+            out.add(Metric.QUEUE_ITEMS, "awaiting_receipt", oms.awaitingReceipt(group));
             out.add(
                     Metric.VENUE_PRESSURE,
                     Integer.toString(group),

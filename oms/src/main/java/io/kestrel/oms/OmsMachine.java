@@ -80,6 +80,14 @@ public final class OmsMachine implements Machine {
         return state.orders.count();
     }
 
+    public long strayResults() {
+        return state.venue.get(Venue.STRAY_RESULTS);
+    }
+
+    public long skippedItems() {
+        return state.venue.get(Venue.SKIPPED_ITEMS);
+    }
+
     public boolean isRevoked(Identity key) {
         return state.revocations.contains(key);
     }

@@ -1,13 +1,19 @@
 package io.kestrel.protocol.metrics;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The metrics of one moment. A loop fills it in and hands it to another thread. Values of one series add up. */
 public final class Readings {
-    private final Map<Metric, Map<String, Long>> values = new EnumMap<>(Metric.class);
+    private record Reading(Metric metric, String label, long value) {}
+
+    /** Only listed here, because sorting and adding up would be the loop's time. */
+    private final List<Reading> readings = new ArrayList<>();
+
     private final Map<Metric, Durations> histograms = new EnumMap<>(Metric.class);
     private boolean ready = true;
 
@@ -27,7 +33,7 @@ public final class Readings {
         if (label.isEmpty() != metric.label().isEmpty()) {
             throw new IllegalArgumentException(metric + " does not take the label '" + label + "'");
         }
-        values.computeIfAbsent(metric, unused -> new TreeMap<>()).merge(label, value, Long::sum);
+        readings.add(new Reading(metric, label, value));
     }
 
     /** Copies the histogram. */
@@ -36,7 +42,7 @@ public final class Readings {
     }
 
     public void addAll(Readings other) {
-        other.values.forEach((metric, series) -> series.forEach((label, value) -> add(metric, label, value)));
+        readings.addAll(other.readings);
         other.histograms.forEach(this::add);
         ready &= other.ready;
     }
@@ -52,6 +58,10 @@ public final class Readings {
 
     /** The gauges and counters, each by its label. */
     public Map<Metric, Map<String, Long>> values() {
+        Map<Metric, Map<String, Long>> values = new EnumMap<>(Metric.class);
+        for (Reading each : readings) {
+            values.computeIfAbsent(each.metric, unused -> new TreeMap<>()).merge(each.label, each.value, Long::sum);
+        }
         return values;
     }
 

@@ -1,0 +1,58 @@
+package io.kestrel.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.platform.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WebServerTest {
+    private static final String HOST = "127.0.0.1";
+
+    private final WebServer server = new WebServer(
+            new Address(HOST, 0), null, Map.of("/page", exchange -> WebServer.sendLine(exchange, 200, "hello")));
+
+    @AfterEach
+    void close() {
+        server.close();
+    }
+
+    @Test
+    void servesOnlyItsPagesForReadingUnderALoopbackName() throws IOException {
+        assertThat(ask("GET /page", "localhost:9")).startsWith("HTTP/1.1 200").endsWith("hello\n");
+        assertThat(ask("HEAD /page", HOST)).startsWith("HTTP/1.1 200").doesNotContain("hello");
+        assertThat(ask("GET /page/../page", HOST)).startsWith("HTTP/1.1 404");
+        assertThat(ask("POST /page", HOST)).startsWith("HTTP/1.1 405");
+        assertThat(ask("GET /page", "127.0.0.1.example")).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void dropsACallerWhoNeverFinishesAndServesOthersMeanwhile() throws IOException {
+        try (Socket slow = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            slow.setSoTimeout(60_000);
+            slow.getOutputStream().write("GET /pa".getBytes(StandardCharsets.US_ASCII));
+            assertThat(ask("GET /page", HOST)).endsWith("hello\n");
+            assertThat(slow.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void willNotLeaveLoopbackWithoutTls() {
+        assertThatThrownBy(() -> new WebServer(new Address("0.0.0.0", 0), null, Map.of()))
+                .hasMessageContaining("needs TLS");
+    }
+
+    private String ask(String request, String host) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            String head = request + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+        }
+    }
+}
