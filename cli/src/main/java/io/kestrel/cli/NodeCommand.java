@@ -6,6 +6,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.kafka.KafkaEndpoints;
+import io.kestrel.lab.Threads;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.monitoring.Probes;
@@ -21,6 +22,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.simulator.Rehearsal;
 import io.kestrel.stream.BusAccess;
 import java.io.Closeable;
 import java.io.IOException;
@@ -85,6 +87,7 @@ final class NodeCommand extends ClusterCommand {
             }
             watch.onGrowth(loop, node::onGrowth);
             watch.start();
+            rehearseFailover(config, loop);
             serve(cluster, loop, new Probes().add(loop, node::measure), node::refuses);
         }
     }
@@ -109,6 +112,17 @@ final class NodeCommand extends ClusterCommand {
         TextPorts.open(first, cluster, config.node(name), key, probes, watch);
         watch.start();
         serve(cluster, first, probes, revoked -> false);
+    }
+
+    /** It takes a few seconds of one core, which is not worth it where nodes share cores. */
+    private void rehearseFailover(ClusterConfig config, EventLoop loop) {
+        if (Host.local().cores() >= 2 * config.nodesBeside(config.node(name))) {
+            long startNs = loop.nanoTime();
+            Threads.start("rehearsal", () -> {
+                Rehearsal.run();
+                loop.log("rehearsed a failover in " + (loop.nanoTime() - startNs) / 1_000_000 + " ms");
+            });
+        }
     }
 
     private void runLedger(Cluster cluster, EventLoop loop, FileWatch watch) throws IOException {
