@@ -101,7 +101,9 @@ public final class Replica {
             polled = role;
             polled.poll(nowNs);
         } while (!polled.equals(role));
-        store.flush();
+        if (!(role instanceof Leader leader && leader.canSpareItsDisk(nowNs) && store.syncedRecently(nowNs))) {
+            store.flush();
+        }
         applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
         return role instanceof Leader leader && leader.isSending();
     }
