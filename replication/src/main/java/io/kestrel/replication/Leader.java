@@ -63,16 +63,6 @@ final class Leader implements Role {
         return replica.agreement.confirmedIndex() >= firstIndex && !replica.agreement.isDisputed() && successor == null;
     }
 
-    /** With every follower answering, they make the majority, and a shared disk has a third fewer writers. */
-    boolean canSpareItsDisk(long nowNs) {
-        for (Progress follower : followers.values()) {
-            if (!follower.standing.admitted() || nowNs - follower.heardNs > replica.settings.heartbeatNs()) {
-                return false;
-            }
-        }
-        return followers.size() >= replica.membership.majority();
-    }
-
     boolean isSending() {
         return sending;
     }

@@ -101,9 +101,7 @@ public final class Replica {
             polled = role;
             polled.poll(nowNs);
         } while (!polled.equals(role));
-        if (!(role instanceof Leader leader && leader.canSpareItsDisk(nowNs) && store.syncedRecently(nowNs))) {
-            store.flush();
-        }
+        store.flush();
         applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
         return role instanceof Leader leader && leader.isSending();
     }

@@ -78,10 +78,6 @@ final class Store {
         return syncedIndex;
     }
 
-    boolean syncedRecently(long nowNs) {
-        return nowNs - syncStartNs < 10_000_000 && waiting.isEmpty();
-    }
-
     /** How long the sync in progress has taken. */
     long syncAgeNs(long nowNs) {
         return syncing ? nowNs - syncStartNs : 0;
