@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -27,12 +28,17 @@ final class MemoryImage implements Image {
     private static final int LINE_RUN_BYTES = RUN_HEAD_BYTES + LINE_WORDS * Long.BYTES;
     private static final int MAX_RUN_WORDS = 8192;
 
-    /** The least room that a chunk has, so a piece always fits in one. */
     private static final int PIECE_BYTES = 4096;
+
+    // A longer backlog waits outside the heap, which is not sized for a copy of the state.
+    private static final int MAX_HEAP_PIECES = 64;
+    private static final int DIRECT_PIECE_BYTES = 64 << 10;
 
     private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
     private final ArrayDeque<Part> unswept = new ArrayDeque<>();
     private final UnsafeBuffer view = new UnsafeBuffer();
+    /** Of the first piece. */
+    private int writtenBytes;
 
     MemoryImage(int layoutVersion, List<Region> arrays) {
 
@@ -49,8 +55,15 @@ final class MemoryImage implements Image {
     @Override
     public boolean writeTo(ByteBuffer chunk) {
         ByteBuffer out = chunk.slice().order(ByteOrder.LITTLE_ENDIAN);
-        while (!pieces.isEmpty() && pieces.element().position() <= out.remaining()) {
-            out.put(pieces.remove().flip());
+        while (!pieces.isEmpty() && out.hasRemaining()) {
+            ByteBuffer piece = pieces.element();
+            int bytes = Math.min(piece.position() - writtenBytes, out.remaining());
+            out.put(piece.slice(writtenBytes, bytes));
+            writtenBytes += bytes;
+            if (writtenBytes == piece.position()) {
+                BufferUtil.free(pieces.remove());
+                writtenBytes = 0;
+            }
         }
         while (pieces.isEmpty() && !unswept.isEmpty() && out.remaining() >= LINE_RUN_BYTES) {
             if (!unswept.element().sweep(out)) {
@@ -63,7 +76,10 @@ final class MemoryImage implements Image {
 
     private ByteBuffer room(int bytes) {
         if (pieces.isEmpty() || pieces.getLast().remaining() < bytes) {
-            pieces.add(ByteBuffer.allocate(PIECE_BYTES).order(ByteOrder.LITTLE_ENDIAN));
+            ByteBuffer piece = pieces.size() < MAX_HEAP_PIECES
+                    ? ByteBuffer.allocate(PIECE_BYTES)
+                    : ByteBuffer.allocateDirect(DIRECT_PIECE_BYTES);
+            pieces.add(piece.order(ByteOrder.LITTLE_ENDIAN));
         }
         return pieces.getLast();
     }

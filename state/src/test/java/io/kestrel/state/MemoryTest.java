@@ -42,11 +42,18 @@ class MemoryTest {
     }
 
     @Test
-    void aStalledImageGrowsNoLargerThanTheState() {
+    void aStalledImageIsWholeAndNoLargerThanTheState() throws IOException {
+        scribble(WORDS);
+        long[] atStart = contents(array);
         Image image = memory.image();
         scribble(20 * WORDS);
 
-        assertThat(read(image, () -> {})).hasSizeLessThan(WORDS * Long.BYTES * 8 / 7);
+        byte[] bytes = read(image, () -> {});
+        assertThat(bytes).hasSizeLessThan(WORDS * Long.BYTES * 8 / 7);
+        Memory restored = new Memory(7);
+        LongArray copy = restored.array(0);
+        restored.restore(new ByteArrayInputStream(bytes));
+        assertThat(contents(copy)).isEqualTo(atStart);
     }
 
     @Test
