@@ -4,6 +4,7 @@ import io.kestrel.lab.book.BookCase;
 import io.kestrel.lab.book.BookPass;
 import io.kestrel.lab.book.BookTrial;
 import io.kestrel.lab.tape.TapeFile;
+import io.kestrel.protocol.Instrument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,9 @@ final class BenchBookCommand implements Callable<Integer> {
     @Option(names = "--snapshot", description = "Take a snapshot while trading, into a temporary file, and restore it.")
     boolean snapshot;
 
+    @Option(names = "--watched", paramLabel = "N", description = "Write market data for instruments 1 to N.")
+    int watched;
+
     @Spec
     CommandSpec spec;
 
@@ -47,6 +51,7 @@ final class BenchBookCommand implements Callable<Integer> {
         requireRange("--resting", resting, tape == null ? 1 : 0, MAX_REQUESTS);
         requireRange("--requests", requests, 1, MAX_REQUESTS);
         requireRange("--repeats", repeats, 1, 1000);
+        requireRange("--watched", watched, 0, Instrument.MAX_ID);
         BookTrial trial = tape == null ? flow.trial(resting, requests) : BookTrial.of(TapeFile.read(tape), resting);
         pass("warm-up", trial);
         double[] rates = new double[repeats];
@@ -68,6 +73,7 @@ final class BenchBookCommand implements Callable<Integer> {
         System.gc();
         BookPass pass = new BookPass();
         BookPass.Timing loading = pass.play(trial.setup());
+        pass.watch(watched);
         BookPass.Size before = pass.size();
         BookPass.Timing timing = snapshot ? playThroughSnapshot(pass, trial) : pass.play(trial.timed());
         BookPass.Size after = pass.size();
@@ -87,6 +93,9 @@ final class BenchBookCommand implements Callable<Integer> {
                 before.bytesPerOrder(),
                 after.bytesPerOrder(),
                 (double) timing.heapBytes() / timing.requests()));
+        if (watched > 0) {
+            print(String.format(Locale.ROOT, "levels of instrument 1: worst page %.2f ms", pass.worstPageNs() / 1e6));
+        }
         return timing.millionsPerSecond();
     }
 

@@ -50,6 +50,7 @@ public final class Kestrel {
             // Listings
             ListingCommands.Instruments.class,
             ListingCommands.AddInstrument.class,
+            BookCommand.class,
             ListingCommands.Accounts.class,
             ListingCommands.AddAccounts.class,
             // Restrictions

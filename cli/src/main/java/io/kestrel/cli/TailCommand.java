@@ -72,7 +72,7 @@ final class TailCommand extends ClusterCommand {
     }
 
     private String producer() {
-        return (Set.of("results", "receipts").contains(Streams.kind(stream)) ? "matching-" : "oms-")
+        return (Set.of("results", "receipts", "book").contains(Streams.kind(stream)) ? "matching-" : "oms-")
                 + Streams.source(stream);
     }
 }

@@ -11,6 +11,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.websocket.MarketData;
 import io.kestrel.websocket.WebSocketServer;
 
 /** A gateway's FIX and WebSocket ports. They have a loop to themselves, so that parsing delays no binary trader. */
@@ -29,13 +30,17 @@ final class TextPorts {
             loop.add(sessions::poll);
             watch.onGrowth(loop, sessions::onGrowth);
             probes.add(loop, sessions::measure);
+            MarketData market = new MarketData(loop, cluster.config(), nodeKey);
+            loop.add(market::poll);
+            watch.onGrowth(loop, market::onGrowth);
             TextServer server = new TextServer(loop, cluster.secrets().keys(), sessions);
             String host = node.address().host();
             if (node.ports().fix() != 0) {
                 FixServer.listen(server, new Address(host, node.ports().fix()), tls);
             }
             if (node.ports().webSocket() != 0) {
-                WebSocketServer.listen(server, new Address(host, node.ports().webSocket()), tls);
+                WebSocketServer.listen(
+                        server, market, new Address(host, node.ports().webSocket()), tls);
             }
             return server;
         });

@@ -22,6 +22,7 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     private final StringBuilder partial = new StringBuilder();
     private final WebSocket socket;
+    private volatile boolean paused;
 
     JsonTrader(HttpClient client, String url) {
         socket = client.newWebSocketBuilder().buildAsync(URI.create(url), this).join();
@@ -30,6 +31,16 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
     JsonTrader send(String message) {
         socket.sendText(message.replace('\'', '"'), true).join();
         return this;
+    }
+
+    /** Stops reading from the socket, after one more message. */
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        socket.request(1);
     }
 
     /** Takes the next message but heartbeats, which must have these fields. */
@@ -52,7 +63,9 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
             }
             partial.setLength(0);
         }
-        from.request(1);
+        if (!paused) {
+            from.request(1);
+        }
         return null;
     }
 

@@ -4,6 +4,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Member;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Connections implements AutoCloseable {
     private final EventLoop loop;
     private final Map<List<Member>, GroupClient> groups = new ConcurrentHashMap<>();
     private final Map<Member, NodeClient> nodes = new ConcurrentHashMap<>();
+    private final Map<List<Member>, BookFeed> bookFeeds = new ConcurrentHashMap<>();
     private final Set<QueuedReader> readers = ConcurrentHashMap.newKeySet();
     private final Set<Consumer<Throwable>> awaited = ConcurrentHashMap.newKeySet();
     private volatile @Nullable KestrelException ended;
@@ -54,6 +56,39 @@ public final class Connections implements AutoCloseable {
     /** Follows any stream that a group holds, published or not, from its leader. */
     public StreamReader follow(List<Member> members, String stream, Chain from) {
         return reader(members, stream, from);
+    }
+
+    /**
+     * Follows an instrument's book from the members of its matching group, until a gap or {@link #close}. The listener
+     * runs on the connections' thread, which it must not block. It replaces the instrument's earlier listener.
+     */
+    public void followBook(List<Member> members, Instrument instrument, BookFeed.Listener listener) {
+        loop.execute(() -> {
+            BookFeed feed = bookFeed(members, instrument);
+            feed.drop(instrument.id());
+            feed.follow(instrument.id(), listener);
+        });
+    }
+
+    /** An instrument's book at one moment. It must not be one that is being followed. */
+    public Book book(List<Member> members, Instrument instrument) {
+        return Waiting.forResult(onLoop(platform -> {
+            var result = new CompletableFuture<Book>();
+            BookFeed feed = bookFeed(members, instrument);
+            feed.follow(instrument.id(), new BookFeed.Listener() {
+                @Override
+                public void onSnapshot(Book book) {
+                    feed.drop(instrument.id());
+                    result.complete(book);
+                }
+
+                @Override
+                public void onGap(String cause) {
+                    result.completeExceptionally(new KestrelException(cause));
+                }
+            });
+            return result;
+        }));
     }
 
     /** Fails every call that is still waiting. */
@@ -115,7 +150,13 @@ public final class Connections implements AutoCloseable {
         return readers.remove(reader);
     }
 
+    private BookFeed bookFeed(List<Member> members, Instrument instrument) {
+        return bookFeeds.computeIfAbsent(
+                List.copyOf(members), known -> new BookFeed(loop, instrument.matchingGroup(), known, key));
+    }
+
     private boolean poll(long nowNs) {
+        bookFeeds.values().forEach(feed -> feed.poll(nowNs));
         groups.values().forEach(group -> group.poll(nowNs));
         nodes.values().forEach(node -> node.poll(nowNs));
         readers.forEach(reader -> reader.drive(nowNs));

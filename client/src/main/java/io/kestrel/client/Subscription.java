@@ -100,6 +100,10 @@ public final class Subscription {
         }
     }
 
+    public boolean hasLeader() {
+        return group.hasLeader();
+    }
+
     /** Why nothing may be arriving, for an error message. */
     public String describe() {
         return group.describe() + lastAbsence;

@@ -35,6 +35,11 @@ final class Books {
         return book == Pool.NONE ? findOrOpen(instrument) : book;
     }
 
+    /** An instrument's book if it has one, and otherwise {@link Pool#NONE}. */
+    int find(int instrument) {
+        return books.find(instrument, 0);
+    }
+
     private int findOrOpen(int instrument) {
         int book = books.findOrInsert(instrument, 0);
         sides.grow(side(book + 1, false) * SIDE_WORDS);
@@ -49,6 +54,10 @@ final class Books {
 
     static int side(int book, boolean buy) {
         return book << 1 | (buy ? 1 : 0);
+    }
+
+    static boolean isBuy(int side) {
+        return (side & 1) != 0;
     }
 
     static int opposite(int side) {

@@ -1,6 +1,7 @@
 package io.kestrel.matching;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
@@ -16,14 +17,24 @@ final class Matcher {
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
     private final ReadAhead readAhead;
+    private final Ticker ticker;
     private final Addresser addresser;
     private final Outbox results;
     private final Result result = new Result();
+    private boolean watched;
 
-    Matcher(Memory memory, Queues queues, OrderIndex index, Owners owners, Addresser addresser, Outbox results) {
+    Matcher(
+            Memory memory,
+            Queues queues,
+            OrderIndex index,
+            Owners owners,
+            Ticker ticker,
+            Addresser addresser,
+            Outbox results) {
         this.addresser = addresser;
         this.queues = queues;
         this.index = index;
+        this.ticker = ticker;
         this.results = results;
         orders = queues.orders;
         this.owners = owners;
@@ -49,6 +60,7 @@ final class Matcher {
         result.sequence = item.sequence;
         result.instrument = request.instrument;
         result.account = request.account;
+        watched = ticker.begin(item.book, request.instrument);
         if (!isPositive(request)) {
             emit(Result.Kind.MISSED, request.number, 0);
             return;
@@ -79,6 +91,7 @@ final class Matcher {
             return false;
         }
         if (request.action == Action.REDUCE && request.quantity < orders.quantity(order)) {
+            show(BookChange.Kind.REMOVED, order, request.quantity);
             queues.reduce(order, request.quantity);
             emit(Result.Kind.REDUCED, request.target, request.quantity);
         } else {
@@ -106,6 +119,7 @@ final class Matcher {
 
     private void cancel(int order, int bucket) {
         emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
+        show(BookChange.Kind.REMOVED, order, orders.quantity(order));
         queues.remove(order);
         closed.add(order, bucket);
     }
@@ -137,6 +151,7 @@ final class Matcher {
             queues.add(side, Books.key(side, request.price), order, item.leaf());
             index.add(item.bucket, order);
             owners.add(item.pile, order);
+            show(BookChange.Kind.ADDED, order, open);
             addresser.onResting(request.account);
         } else if (open > 0) {
             emit(Result.Kind.CANCELLED, request.number, open);
@@ -159,6 +174,7 @@ final class Matcher {
         result.makerAccount = orders.account(maker);
         result.makerRequest = orders.request(maker);
         emit(Result.Kind.FILL, taker.number, lots);
+        show(BookChange.Kind.TRADED, maker, lots);
         if (lots == offered) {
             queues.takeOut(maker);
             closed.add(maker, index.bucket(orders.shortName(maker)));
@@ -166,6 +182,12 @@ final class Matcher {
             queues.reduce(maker, lots);
         }
         return lots;
+    }
+
+    private void show(BookChange.Kind kind, int order, long lots) {
+        if (watched) {
+            ticker.write(kind, order, lots);
+        }
     }
 
     private void emit(Result.Kind kind, long request, long quantity) {

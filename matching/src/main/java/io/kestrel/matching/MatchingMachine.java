@@ -4,6 +4,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Streams;
@@ -21,7 +22,7 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
-    private static final int LAYOUT_VERSION = 2;
+    private static final int LAYOUT_VERSION = 3;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
@@ -34,6 +35,7 @@ public final class MatchingMachine implements Machine {
     private final int group;
     private final Outboxes outboxes;
     private final Addresser addresser;
+    private final Ticker ticker;
     private final Matcher matcher;
     private final Map<String, Sender> senders = new HashMap<>();
 
@@ -44,7 +46,8 @@ public final class MatchingMachine implements Machine {
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
-        matcher = new Matcher(memory, queues, index, owners, addresser, results);
+        ticker = new Ticker(memory, queues, () -> outboxes.named(Streams.book(group)));
+        matcher = new Matcher(memory, queues, index, owners, ticker, addresser, results);
     }
 
     @Override
@@ -58,6 +61,7 @@ public final class MatchingMachine implements Machine {
     public boolean onBlock(String stream, Block block, long timeMs) {
         Sender sender = senders.computeIfAbsent(stream, this::senderOf);
         addresser.beginBlock(sender.omsGroup);
+        ticker.setTime(timeMs);
         long first = lastSequence.get(0) + 1;
         long sequence = first;
         for (messages.wrap(block.messages()); messages.nextMessage(message); sequence++) {
@@ -93,17 +97,21 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public String vet(Identity caller, boolean query, DirectBuffer body) {
-        return "a matching group takes no calls; orders and queries go to order management";
+        if (BookCall.isOne(body)) {
+            return Ticker.objection(caller, query, BookCall.CODEC.decode(body));
+        }
+        return "a matching group takes only market data calls; orders and queries go to order management";
     }
 
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
-        throw new IllegalStateException("a command reached matching, which refuses them all");
+        return BookCall.Page.CODEC.encode(
+                ticker.watch(BookCall.CODEC.decode(body).instrument(), timeMs));
     }
 
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
-        throw new IllegalStateException("a query reached matching, which refuses them all");
+        return BookCall.Page.CODEC.encode(ticker.levels((BookCall.GetLevels) BookCall.CODEC.decode(body)));
     }
 
     @Override

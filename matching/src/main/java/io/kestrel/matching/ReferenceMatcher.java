@@ -4,6 +4,7 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -78,6 +79,14 @@ public final class ReferenceMatcher {
     public long openQuantity(int instrument, int account, long request) {
         Order order = open.get(new OrderId(instrument, account, request));
         return order == null ? 0 : order.open;
+    }
+
+    /** The open lots at each price of one side. */
+    public Map<Long, BigInteger> levels(int instrument, boolean buy) {
+        Map<Long, BigInteger> levels = new HashMap<>();
+        side(instrument, buy)
+                .forEach(order -> levels.merge(order.price, BigInteger.valueOf(order.open), BigInteger::add));
+        return levels;
     }
 
     private void enter(Request request) {

@@ -37,6 +37,10 @@ final class RandomFlow {
         firstNumber = oneOf(0, Integer.MAX_VALUE - 20, 1L << 62);
     }
 
+    int firstInstrument() {
+        return firstInstrument;
+    }
+
     List<Request> nextBlock() {
         if (percentPassive == 0 || random.nextInt(15) == 0) {
             percentPassive = (int) oneOf(10, 50, 90, 99);

@@ -18,7 +18,7 @@ import java.util.function.Function;
 /** A matching machine with its outputs kept in memory, beside the reference matcher. */
 final class Venue {
     private final Map<String, MemoryOutbox> outboxes = new HashMap<>();
-    private final ReferenceMatcher reference = new ReferenceMatcher();
+    final ReferenceMatcher reference = new ReferenceMatcher();
     private long sequence;
 
     MatchingMachine machine = newMachine();

@@ -86,7 +86,7 @@ final class Routes {
                         proposer,
                         List.of(toGroup(buffer, groupOf(stream).orElseThrow())),
                         0);
-            case "reports" ->
+            case "reports", "book" ->
                 new Route(
                         buffer,
                         proposer,
@@ -146,7 +146,7 @@ final class Routes {
             String stream = route.buffer.name();
             if (parts.kind().equals("bus") || stream.startsWith("receipts-")) {
                 worst = worst.worse(route.pressure(budgetBytes));
-            } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-")) {
+            } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-") && !stream.startsWith("book-")) {
                 worst = worst.worse(route.pressure(budgetBytes)).worse(route.receiverPressure());
             }
         }

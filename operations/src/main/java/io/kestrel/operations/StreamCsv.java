@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
@@ -22,14 +23,15 @@ public final class StreamCsv {
     private final Trade trade = new Trade();
     private final Request request = new Request();
     private final Report report = new Report();
+    private final BookChange change = new BookChange();
     private final StringBuilder out = new StringBuilder();
     private final String columns;
     private final Consumer<StringBuilder> fields;
 
     public StreamCsv(String stream) {
-        if (!stream.matches("(results|trades|reports|(orders|receipts)" + NUMBER + ")" + NUMBER)) {
+        if (!stream.matches("(results|trades|reports|book|(orders|receipts)" + NUMBER + ")" + NUMBER)) {
             throw new IllegalArgumentException("'" + stream + "' is not the name of a stream, such as results-1, "
-                    + "trades-1, orders-1-1, receipts-1-1 or reports-1");
+                    + "trades-1, orders-1-1, receipts-1-1, reports-1 or book-1");
         }
         switch (Streams.kind(stream)) {
             case "results" -> {
@@ -47,6 +49,10 @@ public final class StreamCsv {
             case "receipts" -> {
                 columns = "oms_group,first_sequence,count";
                 fields = this::receipt;
+            }
+            case "book" -> {
+                columns = "kind,instrument,side,price,quantity";
+                fields = this::change;
             }
             default -> {
                 columns = "report";
@@ -111,6 +117,15 @@ public final class StreamCsv {
         row.append(receipt.omsGroup());
         field(row, receipt.firstSequence());
         field(row, receipt.count());
+    }
+
+    private void change(StringBuilder row) {
+        boolean level = change.read(message).kind != BookChange.Kind.LAPSED;
+        row.append(label(change.kind));
+        field(row, change.instrument);
+        row.append(!level ? "," : change.buy ? ",buy" : ",sell");
+        field(row, change.price, level);
+        field(row, change.lots, level);
     }
 
     private static void field(StringBuilder row, long value) {

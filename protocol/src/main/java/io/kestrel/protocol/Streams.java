@@ -29,6 +29,11 @@ public final class Streams {
         return "reports-" + omsGroup;
     }
 
+    /** {@link BookChange}s of a matching group's watched instruments, read by gateways. */
+    public static String book(int matchingGroup) {
+        return "book-" + matchingGroup;
+    }
+
     /** Whether a name is safe as a folder and in logs. Consumers' names follow the same rule. */
     public static boolean isValidName(String name) {
         return name.matches("[a-z0-9][a-z0-9_-]{0,63}");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
 import io.kestrel.client.ReportCursor;
+import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
@@ -18,17 +19,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */
 final class WebSocketConnection extends TextConnection<Fields> {
     private final Report report = new Report();
+    private final MarketData market;
+    private final Set<Integer> subscribed = new HashSet<>();
     private @Nullable Pulse pulse;
     private @Nullable JsonReplies replies;
     private boolean upgraded;
 
-    WebSocketConnection(TextServer server, Channel channel) {
+    WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel, Fields.class);
+        this.market = market;
     }
 
     @Override
@@ -89,6 +95,10 @@ final class WebSocketConnection extends TextConnection<Fields> {
                     action, message, session().account(), session().listings());
             message.requireNoMore();
             session().submit(request);
+        } else if (type.equals("subscribe") || type.equals("unsubscribe")) {
+            String symbol = message.text("symbol");
+            message.requireNoMore();
+            setSubscribed(symbol, type.equals("subscribe"));
         } else if (!type.equals("heartbeat")) {
             OmsCall.Query query = JsonRequests.query(type, message, session().account());
             long id = message.number("id", 0, Long.MAX_VALUE, 0);
@@ -124,6 +134,7 @@ final class WebSocketConnection extends TextConnection<Fields> {
 
     @Override
     protected void onClose(TraderMessage.Closed closed) {
+        subscribed.forEach(instrument -> market.unsubscribe(instrument, this));
         if (pulse != null) {
             pulse.stop();
         }
@@ -132,6 +143,23 @@ final class WebSocketConnection extends TextConnection<Fields> {
                     .put("cause", closed.cause())
                     .put("retry", closed.cause().isRetryable())
                     .put("detail", closed.detail()));
+        }
+    }
+
+    private void setSubscribed(String symbol, boolean wanted) {
+        if (session().closeIfSwamped()) {
+            return;
+        }
+        Listed listed = session().listings().of(symbol);
+        if (listed.id() == 0) {
+            send(new JsonMessage("failed").put("symbol", symbol).put("detail", "no instrument has this symbol"));
+        } else if (wanted) {
+            subscribed.add(listed.id());
+            market.subscribe(listed, this);
+        } else {
+            subscribed.remove(listed.id());
+            market.unsubscribe(listed.id(), this);
+            send(new JsonMessage("unsubscribed").put("symbol", symbol));
         }
     }
 
@@ -145,10 +173,14 @@ final class WebSocketConnection extends TextConnection<Fields> {
         }
     }
 
-    private void send(JsonMessage message) {
+    void send(JsonMessage message) {
+        send(message.toString());
+    }
+
+    void send(String text) {
         if (pulse != null) {
             pulse.sent();
         }
-        write(new TextWebSocketFrame(message.toString()));
+        write(new TextWebSocketFrame(text));
     }
 }

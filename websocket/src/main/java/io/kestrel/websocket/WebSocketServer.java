@@ -22,7 +22,7 @@ public final class WebSocketServer {
     private WebSocketServer() {}
 
     /** Call it on the server's loop. */
-    public static void listen(TextServer server, Address address, Tls tls) {
+    public static void listen(TextServer server, MarketData market, Address address, Tls tls) {
         server.listen(
                 address,
                 tls,
@@ -32,6 +32,6 @@ public final class WebSocketServer {
                         new WebSocketServerProtocolHandler(PROTOCOL),
                         new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
                         new Fields.Decoder(),
-                        new WebSocketConnection(server, pipeline.channel())));
+                        new WebSocketConnection(server, market, pipeline.channel())));
     }
 }

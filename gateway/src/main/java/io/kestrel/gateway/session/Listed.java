@@ -1,16 +1,22 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.protocol.Instrument;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.regex.Pattern;
 
 /** An instrument as people see it: a symbol, and exact decimals in place of ticks and lots. */
-public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot) {
+public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int matchingGroup) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE);
+    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0);
 
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40}");
+
+    public static Listed of(Instrument one) {
+        return new Listed(
+                one.id(), one.symbol(), new BigDecimal(one.tick()), new BigDecimal(one.lot()), one.matchingGroup());
+    }
 
     /** Zero, which order management refuses, unless the text is a whole number of ticks that fits 63 bits. */
     public long ticks(String price) {
@@ -28,6 +34,10 @@ public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot) {
 
     public String quantity(long lots) {
         return lot.multiply(BigDecimal.valueOf(lots)).toPlainString();
+    }
+
+    public String quantity(BigInteger lots) {
+        return lot.multiply(new BigDecimal(lots)).toPlainString();
     }
 
     /** The average price of lots that cost this many ticks in all, to 34 digits. Zero for no lots. */

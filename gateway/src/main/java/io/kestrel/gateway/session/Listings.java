@@ -3,7 +3,6 @@ package io.kestrel.gateway.session;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -56,8 +55,7 @@ public final class Listings {
             int lastId = id;
             for (OmsReply.Listing listing : page.listings()) {
                 Instrument one = listing.instrument();
-                Listed listed =
-                        new Listed(one.id(), one.symbol(), new BigDecimal(one.tick()), new BigDecimal(one.lot()));
+                Listed listed = Listed.of(one);
                 bySymbol.put(one.symbol(), listed);
                 byId.put(one.id(), listed);
                 lastId = one.id();

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.matching.MemoryOutbox;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import java.io.BufferedInputStream;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
 
 /**
  * One run of a trial through a fresh matching machine on the calling thread. The time includes decoding requests and
@@ -46,14 +48,42 @@ public final class BookPass {
 
     private final MemoryOutbox results = new MemoryOutbox();
     private final MemoryOutbox receipts = new MemoryOutbox();
-    private final MatchingMachine machine =
-            new MatchingMachine(1, stream -> stream.equals(Streams.results(1)) ? results : receipts);
+    private final MemoryOutbox changes = new MemoryOutbox();
+    private final MatchingMachine machine = new MatchingMachine(
+            1,
+            stream ->
+                    stream.equals(Streams.results(1)) ? results : stream.equals(Streams.book(1)) ? changes : receipts);
 
     private long copyingNs;
     private long worstCopyNs;
 
     public Size size() {
         return new Size(machine.restingOrders(), machine.stateBytes());
+    }
+
+    /** Has the first instruments write market data. */
+    public void watch(int instruments) {
+        for (int instrument = 1; instrument <= instruments; instrument++) {
+            machine.onCommand(BookCall.CODEC.encode(new BookCall.Watch(instrument)), 0);
+        }
+    }
+
+    /** Reads all of instrument 1's levels, and returns the time of the slowest page. */
+    public long worstPageNs() {
+        long worstNs = 0;
+        for (boolean buy : new boolean[] {true, false}) {
+            for (long after = 0; after >= 0; ) {
+                DirectBuffer query = BookCall.CODEC.encode(new BookCall.GetLevels(1, buy, after));
+                long startNs = System.nanoTime();
+                DirectBuffer reply = machine.onQuery(query);
+                worstNs = Math.max(worstNs, System.nanoTime() - startNs);
+                BookCall.Page page = BookCall.Page.CODEC.decode(reply);
+                after = page.more()
+                        ? page.levels().get(page.levels().size() - 1).price()
+                        : -1;
+            }
+        }
+        return worstNs;
     }
 
     /** Of every result so far. */
@@ -111,6 +141,7 @@ public final class BookPass {
             requests += block.count();
             results.clear();
             receipts.clear();
+            changes.clear();
             if (!goOn.getAsBoolean()) {
                 break;
             }

@@ -1,0 +1,144 @@
+package io.kestrel.matching;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.stream.Outbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the changes of watched books to the group's book stream, and reads their levels a page at a time. */
+final class Ticker {
+    /** A page ends with the level in which this many orders are reached. */
+    private static final int PAGE_ORDERS = 2048;
+
+    private final Queues queues;
+    private final Supplier<Outbox> stream;
+    /** For each book, the log's time at which its watch runs out, or zero. */
+    private final LongArray watchedUntilMs;
+
+    private final BookChange change = new BookChange();
+    private @Nullable Outbox outbox;
+    private long timeMs;
+
+    /** The stream is not made until a book is watched. */
+    Ticker(Memory memory, Queues queues, Supplier<Outbox> stream) {
+        this.queues = queues;
+        this.stream = stream;
+        watchedUntilMs = memory.array(0);
+    }
+
+    /** Why a call is refused, or empty. */
+    static String objection(Identity caller, boolean query, BookCall call) {
+        if (caller.scope() == Scope.TRADE || caller.scope() == Scope.PUBLISH) {
+            return "market data needs a read key here; traders get it from a gateway";
+        }
+        if (call.instrument() < 1 || call.instrument() > Instrument.MAX_ID) {
+            return "instruments go from 1 to " + Instrument.MAX_ID + ", not " + call.instrument();
+        }
+        if (call instanceof BookCall.GetLevels levels && levels.afterPrice() < 0) {
+            return "a price cannot be negative";
+        }
+        return query == (call instanceof BookCall.GetLevels) ? "" : "a watch is a command, and levels are a query";
+    }
+
+    void setTime(long timeMs) {
+        this.timeMs = timeMs;
+    }
+
+    BookCall.Page watch(int instrument, long timeMs) {
+        int book = queues.books.book(instrument);
+        watchedUntilMs.grow(book + 1);
+        watchedUntilMs.set(book, timeMs + BookCall.Watch.LEASE_MS);
+        return page(List.of(), false);
+    }
+
+    /** Starts a request, and returns whether its changes are wanted. */
+    boolean begin(int book, int instrument) {
+        if (book >= watchedUntilMs.length() || watchedUntilMs.get(book) == 0) {
+            return false;
+        }
+        change.instrument = instrument;
+        if (timeMs <= watchedUntilMs.get(book)) {
+            return true;
+        }
+        watchedUntilMs.set(book, 0);
+        write(BookChange.Kind.LAPSED, false, 0, 0);
+        return false;
+    }
+
+    /** Call it while the order is in the book. */
+    void write(BookChange.Kind kind, int order, long lots) {
+        int side = queues.orders.side(order);
+        int place = queues.orders.place(order);
+        long key = queues.leaves.key(Leaves.leafAt(place), queues.leaves.rankAt(place));
+        write(kind, Books.isBuy(side), Books.price(side, key), lots);
+    }
+
+    /** Changes nothing, since it runs on the leader alone. */
+    BookCall.Page levels(BookCall.GetLevels query) {
+        List<BookCall.Level> levels = new ArrayList<>();
+        int book = queues.books.find(query.instrument());
+        if (book == Pool.NONE) {
+            return page(levels, false);
+        }
+        int side = Books.side(book, query.buy());
+        long after = query.afterPrice() == 0 ? Queues.FRONT : Books.key(side, query.afterPrice());
+        Leaves leaves = queues.leaves;
+        int leaf = queues.leafFor(side, after);
+        int rank = leaf == Queues.NO_LEAF ? 0 : leaves.rankFor(leaf, after);
+        for (int walked = 0; ; ) {
+            long key = Books.NO_KEY;
+            long high = 0;
+            long low = 0;
+            while (leaf != Queues.NO_LEAF) {
+                if (rank == leaves.count(leaf)) {
+                    leaf = queues.nextLeaf(leaf);
+                    rank = 0;
+                } else if (key == Books.NO_KEY || key == leaves.key(leaf, rank)) {
+                    key = leaves.key(leaf, rank);
+                    low += queues.orders.quantity(leaves.order(leaf, rank++));
+                    high += low >>> 63;
+                    low &= Long.MAX_VALUE;
+                    walked++;
+                } else {
+                    break;
+                }
+            }
+            if (key != Books.NO_KEY) {
+                levels.add(new BookCall.Level(Books.price(side, key), high, low));
+            }
+            if (leaf == Queues.NO_LEAF || walked >= PAGE_ORDERS) {
+                return page(levels, leaf != Queues.NO_LEAF);
+            }
+        }
+    }
+
+    private BookCall.Page page(List<BookCall.Level> levels, boolean more) {
+        return new BookCall.Page(watchedUntilMs.length() == 0 ? 0 : outbox().lastId(), levels, more);
+    }
+
+    private void write(BookChange.Kind kind, boolean buy, long price, long lots) {
+        change.kind = kind;
+        change.buy = buy;
+        change.price = price;
+        change.lots = lots;
+        Outbox out = outbox();
+        change.write(out.begin());
+        out.end();
+    }
+
+    private Outbox outbox() {
+        if (outbox == null) {
+            outbox = stream.get();
+        }
+        return outbox;
+    }
+}

@@ -1,0 +1,140 @@
+package io.kestrel.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Book;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.lifecycle.BeforeTry;
+
+class TickerTest {
+    private Venue venue = new Venue();
+    private final Deque<BookChange> unread = new ArrayDeque<>();
+    private long readId;
+
+    @BeforeTry
+    void open() {
+        venue = new Venue();
+        unread.clear();
+        readId = 0;
+    }
+
+    /** The stream lags behind the pages, or runs ahead of them, by random amounts. */
+    @Property(tries = 100, seed = "3", shrinking = ShrinkingMode.OFF)
+    void aBookJoinedDuringTradingEqualsTheReference(@ForAll long seed) {
+        RandomFlow flow = new RandomFlow(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int block = random.nextInt(200); block > 0; block--) {
+            venue.trade(flow.nextBlock());
+        }
+        Book book = new Book(flow.firstInstrument());
+        watch(book.instrument(), 0);
+        while (!book.isWhole()) {
+            BookCall.GetLevels query = book.beginPage();
+            trade(flow, book, random);
+            long digest = venue.machine.digest();
+            BookCall.Page page = BookCall.Page.CODEC.decode(venue.machine.onQuery(BookCall.CODEC.encode(query)));
+            assertThat(venue.machine.digest()).isEqualTo(digest);
+            trade(flow, book, random);
+            read(book, page.streamId() - readId);
+            book.endPage(page);
+        }
+        for (int round = 0; round < 10; round++) {
+            read(book, unread.size());
+            for (boolean buy : new boolean[] {true, false}) {
+                assertThat(new HashMap<>(book.levels(buy))).isEqualTo(venue.reference.levels(book.instrument(), buy));
+            }
+            trade(flow, book, random);
+        }
+    }
+
+    @Example
+    void aPageOlderThanTheHeldChangesIsAskedForAgain() {
+        Book book = new Book(1);
+        watch(1, 0);
+        BookCall.GetLevels query = book.beginPage();
+        BookCall.Page stale = BookCall.Page.CODEC.decode(venue.machine.onQuery(BookCall.CODEC.encode(query)));
+        venue.apply(
+                venue.machine,
+                LongStream.rangeClosed(1, 70_000).mapToObj(TickerTest::bid).toList());
+        unread.addAll(changes());
+        read(book, unread.size());
+        book.endPage(stale);
+        assertThat(book.beginPage()).isEqualTo(query);
+        assertThat(book.size()).isZero();
+    }
+
+    @Example
+    void aWatchThatIsNotRenewedEndsWithOneNotice() {
+        watch(1, 1000);
+        for (int late = 0; late < 3; late++) {
+            venue.machine.onBlock(
+                    "orders-1-1", Venue.block(List.of(bid(late + 1))), 1000 + BookCall.Watch.LEASE_MS + late);
+        }
+        assertThat(changes()).map(change -> change.kind).containsExactly(BookChange.Kind.ADDED, BookChange.Kind.LAPSED);
+    }
+
+    @Example
+    void onlyAReadersWellFormedCallsAreTaken() {
+        assertThat(vet(Scope.READ, false, new BookCall.Watch(1))).isEmpty();
+        assertThat(vet(Scope.TRADE, false, new BookCall.Watch(1))).contains("read key");
+        assertThat(vet(Scope.READ, true, new BookCall.Watch(1))).contains("is a command");
+        assertThat(vet(Scope.READ, false, new BookCall.Watch(0))).contains("instruments go from 1");
+        assertThat(vet(Scope.READ, true, new BookCall.GetLevels(1, true, -1))).contains("negative");
+    }
+
+    private String vet(Scope scope, boolean query, BookCall call) {
+        return venue.machine.vet(new Identity(scope, "1", 1), query, BookCall.CODEC.encode(call));
+    }
+
+    private void watch(int instrument, long timeMs) {
+        venue.machine.onCommand(BookCall.CODEC.encode(new BookCall.Watch(instrument)), timeMs);
+    }
+
+    private void trade(RandomFlow flow, Book book, SplittableRandom random) {
+        long fills = venue.trade(flow.nextBlock()).stream()
+                .filter(result -> result.contains(" i" + book.instrument() + " FILL "))
+                .count();
+        List<BookChange> changes = changes();
+        assertThat(changes).allMatch(change -> change.instrument == book.instrument());
+        assertThat(changes)
+                .filteredOn(change -> change.kind == BookChange.Kind.TRADED)
+                .hasSize((int) fills);
+        unread.addAll(changes);
+        read(book, random.nextInt(unread.size() + 1));
+    }
+
+    private List<BookChange> changes() {
+        return venue.drain("book-1", message -> new BookChange().read(message));
+    }
+
+    private void read(Book book, long count) {
+        for (long left = count; left > 0; left--) {
+            book.apply(++readId, unread.remove());
+        }
+    }
+
+    private static Request bid(long number) {
+        Request request = new Request();
+        request.account = 1;
+        request.instrument = 1;
+        request.number = number;
+        request.buy = true;
+        request.price = 10;
+        request.quantity = 1;
+        return request;
+    }
+}

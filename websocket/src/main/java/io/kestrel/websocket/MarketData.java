@@ -1,0 +1,110 @@
+package io.kestrel.websocket;
+
+import io.kestrel.client.BookFeed;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The books that one loop's connections subscribe to. Each is fetched once, however many they are. */
+public final class MarketData {
+    private static final long SWEEP_NS = 1_000_000_000;
+    /** Keeps pages from delaying the loop's orders when many subscribe at once. */
+    private static final int PAGES_PER_CYCLE = 4;
+
+    private final Platform platform;
+    private final Key nodeKey;
+    private final Map<Integer, BookFeed> feeds = new TreeMap<>();
+    private final Map<Integer, Topic> topics = new HashMap<>();
+    private final Deque<Topic> changed = new ArrayDeque<>();
+    private final Set<Topic.Subscriber> awaitingPages = new LinkedHashSet<>();
+    private ClusterConfig config;
+    private long sweptNs;
+
+    public MarketData(Platform platform, ClusterConfig config, Key nodeKey) {
+        this.platform = platform;
+        this.config = config;
+        this.nodeKey = nodeKey;
+        sweptNs = platform.nanoTime();
+    }
+
+    /** Learns of the matching groups that are new in the cluster's file. */
+    public void onGrowth(ClusterConfig grown) {
+        config = grown;
+    }
+
+    /** Returns whether work is left. */
+    public boolean poll(long nowNs) {
+        for (BookFeed feed : feeds.values()) {
+            feed.poll(nowNs);
+        }
+        while (!changed.isEmpty()) {
+            changed.remove().publish();
+        }
+        if (nowNs - sweptNs > SWEEP_NS) {
+            sweptNs = nowNs;
+            topics.values().removeIf(topic -> topic.dropIfUnused(nowNs));
+        }
+        return !awaitingPages.isEmpty() && sendPages();
+    }
+
+    /** Starts with a new snapshot, whether or not the connection was subscribed. */
+    void subscribe(Listed listed, WebSocketConnection connection) {
+        int group = listed.matchingGroup();
+        if (group < 1 || group > config.groups("matching")) {
+            connection.send(Topic.gap(listed, "this gateway's file has no group matching-" + group));
+            return;
+        }
+        Topic topic = topics.get(listed.id());
+        if (topic == null) {
+            BookFeed feed = feeds.computeIfAbsent(
+                    group, unused -> new BookFeed(platform, group, config.members("matching-" + group), nodeKey));
+            topic = new Topic(this, listed, feed, platform.nanoTime());
+            topics.put(listed.id(), topic);
+            topic.add(connection);
+            feed.follow(listed.id(), topic);
+        } else {
+            topic.add(connection);
+        }
+    }
+
+    void unsubscribe(int instrument, WebSocketConnection connection) {
+        Topic topic = topics.get(instrument);
+        if (topic != null) {
+            topic.remove(connection);
+        }
+    }
+
+    void publishSoon(Topic topic) {
+        changed.add(topic);
+    }
+
+    Set<Topic.Subscriber> awaitingPages() {
+        return awaitingPages;
+    }
+
+    void forget(int instrument) {
+        topics.remove(instrument);
+    }
+
+    private boolean sendPages() {
+        List<Topic.Subscriber> turn = awaitingPages.stream()
+                .filter(Topic.Subscriber::hasRoomForPage)
+                .limit(PAGES_PER_CYCLE)
+                .toList();
+        for (Topic.Subscriber subscriber : turn) {
+            if (awaitingPages.remove(subscriber) && subscriber.sendPage()) {
+                awaitingPages.add(subscriber);
+            }
+        }
+        return !turn.isEmpty();
+    }
+}
