@@ -1,0 +1,47 @@
+# Power loss and partitions on separate machines
+
+The drills run on one machine, where a killed process keeps its page cache and no packet is ever lost. This run asked
+whether the promises also hold when unsynced writes really vanish and the network really splits.
+
+## The run
+
+One run, at 57e7dfd. Five 4-core virtual machines (AMD EPYC, a least round trip of 4 ms, traffic through a software
+tunnel) held two clusters at once: one of 3 replicas on three of them, and one of 5 on all five. Both were installed from
+the release archive by the steps in `docs/operations.md`, with TLS, and no step had to be changed. A sixth machine played
+10,000 requests a second of the steady workload at each for 330 s, over 2,000 connections, with `load --record`.
+
+Before each partition, leadership was handed to fixed machines, one for each group. The very first handover of
+order management timed out, so that partition may have hit a follower. A power loss killed the processes
+without closing their connections and dropped their unsynced writes. "Reboot" means that the witnesses in `/dev/shm` were
+deleted too.
+
+| Fault | Longest gap in `results-1`: 3 replicas | 5 replicas |
+| --- | --- | --- |
+| A leader's machine cut off for 3 s: order management, matching, bus | under 0.12, 0.4, 1.4 s | under 0.12, 0.2, 2.0 s |
+| The same, in one direction only | 0.1, 0.9, 0.2 s | 0.2, 0.5, 0.2 s |
+| Two leaders' machines cut from each other only, for 8 s: order management and matching | 8.9 s | 7.9 s |
+| The same for matching and the bus | 8.2 s | 9.1 s |
+| The same for order management and the bus | under 0.12 s; this link carries no orders | under 0.12 s |
+| The matching leader's disk capped at 20 operations a second for 10 s | under 0.12 s | 0.2 s |
+| Power loss on one machine, with reboot | 1.2 s | 1.3 s |
+| Power loss on a second, 22 s later, witnesses kept | 16 + 8 s | 0.8 s |
+| Power loss on all, witnesses kept | 32 s | 19 + 5 + 6 s |
+| Power loss on all, with reboot | 31 + 12 s | 26 + 12 s |
+| Power loss on all, with reboot, and one machine's disks put back by 140 s | 51 s | 39 s |
+
+Both clusters came back every time with no operator's command beyond starting the nodes. In each, all 3,300,000 requests
+were accepted, and `verify`, `kestrel check` and an independently written checker of the record all passed.
+
+## What it showed
+
+**The times above are not the product's.** Putting two clusters on the same machines was a mistake: up to nine JVMs shared
+four cores, the busiest machines ran at 90 to 100%, and there were false elections and gaps of up to 0.9 s before any
+fault. After a power loss every JVM started cold and replayed its log on a fraction of a core; one matching node took 10 s
+from being elected to leading. With 3 replicas, the second single power loss stopped output, probably because the first
+machine had not yet been readmitted. Its logs were on the disk that lost power, so that could not be confirmed.
+
+**A cut between two groups' leaders stops their stream for as long as it lasts.** Each leader still has its majority, so
+neither group elects another, and a stream goes only from leader to leader. Nothing is lost, `status` names the stuck
+stream, and `docs/operations.md` says to hand over. It is not repaired automatically. A leader would have to learn from
+the other group's followers that there is a leader which it cannot reach; handing over blindly would disturb a healthy
+group whenever some other group is dead.
