@@ -62,7 +62,18 @@ nothing but a publisher's alarm catches a stream that was moved by hand while it
 A new order-management group jumps to the end of each results stream by a log entry. The entry does nothing once the group
 has sent an order to that matching group, so it can be repeated, or arrive late, without skipping anything.
 
+On real processes, groups were added under 2,000 requests a second: all three kinds with 3 replicas and TLS, and matching
+and order management with one replica on a Kafka broker. No request was refused and no trader was disconnected, the new
+groups then traded with the old, and `verify` passed.
+
+## Not measured
+
+No separate machines could be had after the first run of `separate-machines.md`. So there are no figures for the rate with
+1, 2, 4 and 8 groups, for latency beside the floor, for 400,000 connections, for the loss of a zone, or for the bytes that
+leave each leader. The sizing guide is reasoned from the design, and says so.
+
 ## A lost group
 
 `IsolationTest` runs two groups of each kind in the simulator, kills or freezes one whole group for 10 s, and requires that
-the others keep accepting, matching and settling, and that everything reconciles afterwards.
+the others keep accepting, matching and settling, and that everything reconciles afterwards. With a small budget and a
+dead order-management group, the first refusal comes only when the results that it holds back near that budget.

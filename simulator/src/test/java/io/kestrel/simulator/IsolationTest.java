@@ -8,30 +8,49 @@ import io.kestrel.simulator.exchange.Settlement;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With two groups of each kind, the loss of a whole group delays only what that group holds. */
 class IsolationTest {
-    private final Scenario scenario =
-            new Scenario(new Shape(3, 2, 2, 2, Shape.of(3).tuning()));
+    private static final long BUDGET_BYTES = 8 << 10;
 
     @ParameterizedTest
     @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
     void theOthersTradeOnWhileAGroupIsDead(String group) {
+        Scenario scenario = twoOfEach(Shape.of(3));
         scenario.group(group).hosts().forEach(Host::crash);
-        assertThatTheFirstGroupsTrade();
+        assertThatTheFirstGroupsTrade(scenario);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
     void theOthersTradeOnWhileAGroupIsFrozen(String group) {
+        Scenario scenario = twoOfEach(Shape.of(3));
         scenario.group(group).hosts().forEach(Host::pause);
-        assertThatTheFirstGroupsTrade();
+        assertThatTheFirstGroupsTrade(scenario);
+    }
+
+    @Test
+    void aDeadOrderManagementGroupClosesTheVenueOnlyAtTheDiskBudget() {
+        Scenario scenario = twoOfEach(Shape.of(3, BUDGET_BYTES));
+        scenario.group("oms-2").hosts().forEach(Host::crash);
+        Replica matching = scenario.awaitLeader("matching-1");
+        scenario.exchange.await("an order is refused for lack of room", () -> {
+            scenario.exchange.traders().send(3);
+            return scenario.exchange.traders().pressureRefusals() > 0;
+        });
+        assertThat(scenario.output(matching, "results-1").heldBytes()).isBetween(BUDGET_BYTES * 3 / 4, BUDGET_BYTES);
+        scenario.healAndAudit();
+    }
+
+    private static Scenario twoOfEach(Shape one) {
+        return new Scenario(new Shape(3, 2, 2, 2, one.tuning()));
     }
 
     /** Ten seconds are longer than every timeout, so nothing is merely waiting to give up. */
-    private void assertThatTheFirstGroupsTrade() {
+    private static void assertThatTheFirstGroupsTrade(Scenario scenario) {
         Settlement settlement = scenario.exchange.settlement();
         Replica oms = scenario.awaitLeader("oms-1");
         for (int round = 0; round < 5; round++) {
