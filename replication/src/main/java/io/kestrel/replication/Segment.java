@@ -28,6 +28,9 @@ final class Segment {
     /** Bytes already handed to the disk. */
     int flushed;
 
+    /** Bytes due to the disk. A cut does not lower it: the next segment's header may name the last of these entries. */
+    int filled = HEADER_BYTES;
+
     Segment(Header header, Slot slot) {
         this.header = header;
         this.slot = slot;
@@ -53,7 +56,8 @@ final class Segment {
     }
 
     void extend(int entryBytes) {
-        bounds.addInt(end() + entryBytes);
+        filled = end() + entryBytes;
+        bounds.addInt(filled);
     }
 
     /** Forgets later entries. Their bytes stay in the file, where a later segment overrules them. */

@@ -133,10 +133,10 @@ final class Store {
         List<Piece> pieces = new ArrayList<>(1);
         long serial = syncedSerial;
         for (Segment segment : log.unflushed()) {
-            if (segment.flushed < segment.end()) {
-                ByteBuffer bytes = segment.slot.memory().slice(segment.flushed, segment.end() - segment.flushed);
+            if (segment.flushed < segment.filled) {
+                ByteBuffer bytes = segment.slot.memory().slice(segment.flushed, segment.filled - segment.flushed);
                 pieces.add(new Piece(segment.slot.file(), segment.flushed == 0, bytes));
-                segment.flushed = segment.end();
+                segment.flushed = segment.filled;
             }
             serial = segment.header.serial();
         }

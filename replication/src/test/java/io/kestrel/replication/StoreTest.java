@@ -83,6 +83,22 @@ class StoreTest {
     }
 
     @Test
+    void aCutThroughUnwrittenSegmentsIsNotTakenForDamage() throws IOException {
+        append(1, 3, 300);
+        for (int i = 0; i < 40; i++) {
+            store.append(1, 0, Entry.COMMAND, new UnsafeBuffer(new byte[300]));
+        }
+        store.cutAfter(5);
+        append(2, 1, 300);
+
+        store = open();
+
+        assertThat(store.isAdmitted()).isTrue();
+        assertThat(store.log.lastIndex()).isEqualTo(6);
+        assertThat(store.log.lastTerm()).isEqualTo(2);
+    }
+
+    @Test
     void anOlderCopyOfTheFolderIsNoticed() throws IOException {
         append(1, 5, 100);
         Map<String, byte[]> backup = new HashMap<>();

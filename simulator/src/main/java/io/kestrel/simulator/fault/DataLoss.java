@@ -34,6 +34,8 @@ final class DataLoss {
     /** Those whose damage may go unnoticed, and that stay suspect until their disk is replaced. */
     private final Set<Replica> rotten = new HashSet<>();
 
+    private final Set<String> harmed = new HashSet<>();
+
     DataLoss(Exchange exchange, Targets targets, Episodes episodes, NetworkFaults network, int fewestMembers) {
         this.exchange = exchange;
         this.world = exchange.world();
@@ -42,6 +44,7 @@ final class DataLoss {
         this.network = network;
         this.mostSuspects = (fewestMembers - 1) / 2;
         exchange.replicas().forEach(this::backUp);
+        world.trace().onEvent(this::refuseFalseAlarm);
     }
 
     void wipe() {
@@ -73,6 +76,7 @@ final class DataLoss {
     void damageFiles() {
         victim().ifPresent(replica -> {
             rotten.add(replica);
+            harmed.add(replica.name());
             SimDisk disk = replica.host().disk();
             boolean erases = world.chance(0.3);
             if (erases || world.chance(0.5)) {
@@ -92,6 +96,7 @@ final class DataLoss {
     void failSync() {
         victim().ifPresent(replica -> {
             rotten.add(replica);
+            harmed.add(replica.name());
             replica.host().disk().setNextSyncFails(true);
             episodes.endLater(() -> replica.host().disk().setNextSyncFails(false));
         });
@@ -119,6 +124,13 @@ final class DataLoss {
                 }
             });
         });
+    }
+
+    /** A node that wrongly believes it has lost data uses up the minority that may. */
+    private void refuseFalseAlarm(String host, String event) {
+        if (event.startsWith("recovering, because") && !event.contains("nothing proves") && !harmed.contains(host)) {
+            throw new Violation(Violation.Rule.PROGRESS, host + " has an intact disk, but is " + event);
+        }
     }
 
     private Optional<Replica> victim() {
@@ -163,5 +175,6 @@ final class DataLoss {
         replica.host().disk().restore(disk, description);
         rotten.remove(replica);
         suspects.add(replica);
+        harmed.add(replica.name());
     }
 }
