@@ -73,7 +73,13 @@ public final class Kestrel {
             MaintenanceCommands.Snapshot.class,
             MaintenanceCommands.ReplaceDisk.class,
             MaintenanceCommands.Members.class,
-            MaintenanceCommands.ForceAdmission.class,
+            RulesCommand.class,
+            // Backup and recovery
+            RecoveryCommands.TakeBackup.class,
+            RecoveryCommands.CheckBackup.class,
+            RecoveryCommands.RestoreBackup.class,
+            RecoveryCommands.RepairBus.class,
+            RecoveryCommands.ForceAdmission.class,
             // Load and checks
             DemoCommand.class,
             BenchCommand.class,

@@ -3,7 +3,6 @@ package io.kestrel.cli;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.Membership;
-import io.kestrel.protocol.NodeMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,8 +13,6 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that move leaders, restart nodes and change members. */
 final class MaintenanceCommands {
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
     private MaintenanceCommands() {}
 
     private static Maintenance of(Cluster cluster) {
@@ -73,29 +70,6 @@ final class MaintenanceCommands {
         @Override
         void run(Cluster cluster) throws IOException {
             of(cluster).snapshot(name);
-        }
-    }
-
-    @Command(
-            name = "force-admission",
-            description = "Let a recovering replica vote on the log that it has. This can lose accepted orders.")
-    static final class ForceAdmission extends ClusterCommand {
-        @Parameters(paramLabel = "NODE")
-        private String name;
-
-        @Option(
-                names = "--accept-data-loss",
-                required = true,
-                description = "Confirms that the missing members will not return.")
-        private boolean accepted;
-
-        @Override
-        void run(Cluster cluster) {
-            if (!accepted) {
-                throw new IllegalArgumentException("forcing an admission needs --accept-data-loss");
-            }
-            cluster.replica(name).control(NodeMessage.ForceAdmission::new, TIMEOUT);
-            System.out.println(name + " is admitted");
         }
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,8 +130,30 @@ class VenueCommandsTest {
         assertThat(local.ok("history")).anyMatch(row -> row.contains(",alice,1,"));
 
         local.ok("revoke admin alice");
-        assertThat(local.run("resume-account --account 7 --key-file " + alice).exit())
-                .isEqualTo(1);
+        local.run("resume-account --account 7 --key-file " + alice).failedWith(1, "this key is revoked");
+    }
+
+    @Test
+    void aWrongKeyFailsWithThatCause(@TempDir Path keys) throws IOException {
+        Path wrong = keys.resolve("wrong");
+        Key own = Keys.parse(local.ok("key admin bob").get(0));
+        DurableFiles.write(wrong, Keys.format(new Keys(Keys.newClusterSecret()).issue(own.identity())));
+
+        for (String command : List.of("instruments", "tail --stream results-1")) {
+            Run run = local.run(command + " --key-file " + wrong);
+            run.failedWith(1, "refused: ");
+            assertThat(run.err()).doesNotContain("no leader answered");
+        }
+    }
+
+    @Test
+    void rulesStartOnlyAtAVersionThatEveryMemberKnows() {
+        for (String group : List.of("oms-1", "matching-1")) {
+            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,1,1");
+            local.ok("rules --start 1 " + group);
+            local.run("rules --start 2 " + group).failedWith(1, "knows the rules only up to version 1");
+            local.run("rules --start 0 " + group).failedWith(2, "cannot go back");
+        }
     }
 
     @Test

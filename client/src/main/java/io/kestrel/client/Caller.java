@@ -77,6 +77,13 @@ public final class Caller {
 
     public void poll(long nowNs) {
         group.poll(nowNs);
+        String refusal = pending.isEmpty() ? "" : group.refusal();
+        if (!refusal.isEmpty()) {
+            List<Pending> refused = List.copyOf(pending.values());
+            pending.clear();
+            inFlight = 0;
+            refused.forEach(call -> call.answer().onRejected(refusal));
+        }
         if (inFlight > 0 && nowNs - progressNs > RESEND_NS) {
             resend();
         }

@@ -34,8 +34,12 @@ public final class NodeClient {
     }
 
     /** See {@link NodeConnection#control}. */
-    public void control(LongFunction<NodeMessage.Control> request, Duration timeout) {
-        Waiting.forResult(ask(open -> open.control(request, timeout)));
+    public DirectBuffer control(LongFunction<NodeMessage.Control> request, Duration timeout) {
+        return Waiting.forResult(controlAsync(request, timeout));
+    }
+
+    public CompletableFuture<DirectBuffer> controlAsync(LongFunction<NodeMessage.Control> request, Duration timeout) {
+        return ask(open -> open.control(request, timeout));
     }
 
     /** See {@link NodeConnection#query}. */

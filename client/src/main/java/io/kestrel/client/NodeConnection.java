@@ -55,18 +55,20 @@ public final class NodeConnection {
     }
 
     /** Sends the control message made for a call number, such as {@code NodeMessage.TakeSnapshot::new}. */
-    public CompletableFuture<Boolean> control(LongFunction<NodeMessage.Control> request, Duration timeout) {
-        return start(request, timeout, (message, exchange) -> exchange.result.complete(true));
+    public CompletableFuture<DirectBuffer> control(LongFunction<NodeMessage.Control> request, Duration timeout) {
+        return start(request, timeout, NodeConnection::copyReply);
     }
 
     /** Asks this very node a question, and returns a copy of its reply. */
     public CompletableFuture<DirectBuffer> query(DirectBuffer body, Duration timeout) {
         return start(
-                number -> new NodeMessage.Call(number, true, Writer.copyOf(body)), timeout, (message, exchange) -> {
-                    if (message instanceof NodeMessage.Reply reply) {
-                        exchange.result.complete(Writer.copyOf(reply.body()));
-                    }
-                });
+                number -> new NodeMessage.Call(number, true, Writer.copyOf(body)), timeout, NodeConnection::copyReply);
+    }
+
+    private static void copyReply(NodeMessage message, Exchange<DirectBuffer> exchange) {
+        if (message instanceof NodeMessage.Reply reply) {
+            exchange.result.complete(Writer.copyOf(reply.body()));
+        }
     }
 
     /**
@@ -240,6 +242,9 @@ public final class NodeConnection {
             Exchange<?> exchange = exchanges.get(numberOf(message));
             if (exchange != null) {
                 exchange.onMessage(message);
+            } else if (message instanceof NodeMessage.Rejected rejected
+                    && rejected.call() == NodeMessage.Rejected.WHOLE_LINK) {
+                failAll(rejected.cause());
             }
         }
 

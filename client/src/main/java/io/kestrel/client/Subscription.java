@@ -95,6 +95,9 @@ public final class Subscription {
 
     public void poll(long nowNs) {
         group.poll(nowNs);
+        if (sink != null && !group.refusal().isEmpty()) {
+            fail(sink, new KestrelException("reading " + stream + " was refused: " + group.refusal()));
+        }
         if (nowNs - retryNs >= 0) {
             subscribe();
         }
@@ -112,6 +115,11 @@ public final class Subscription {
     public void close() {
         release();
         group.close();
+    }
+
+    private void fail(Sink reader, KestrelException cause) {
+        release();
+        reader.onFailure(cause);
     }
 
     private void subscribe() {
@@ -188,11 +196,6 @@ public final class Subscription {
                 lastAbsence = "; " + cause.getMessage();
                 retryNs = platform.nanoTime() + RETRY_NS;
             }
-        }
-
-        private void fail(Sink reader, KestrelException cause) {
-            release();
-            reader.onFailure(cause);
         }
     }
 }

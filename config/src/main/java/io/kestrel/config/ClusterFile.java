@@ -3,6 +3,7 @@ package io.kestrel.config;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Address;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -13,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -69,7 +72,7 @@ public final class ClusterFile {
         List<NodeConfig> nodes = readNodes(top.sections("node"), path);
         ClusterConfig config = new ClusterConfig(
                 id,
-                top.number("generation", 1, Long.MAX_VALUE, 1),
+                top.number("generation", 1, Generations.LAST, 1),
                 (int) top.number("instruments", 0, MAX_INSTRUMENTS, 0),
                 (int) top.number("accounts", 0, MAX_ACCOUNTS, 0),
                 kafka,
@@ -116,6 +119,14 @@ public final class ClusterFile {
                                 .getTable(0)
                                 .getString("name")))
                 .collect(Collectors.joining());
+    }
+
+    /** The text of a file with another generation. The rest is kept as it is. */
+    public static String withGeneration(String text, long generation) {
+        String line = "generation = " + generation;
+        Matcher old = Pattern.compile("(?m)^[ \\t]*[\"']?generation[\"']?[ \\t]*=[^#\\r\\n]*")
+                .matcher(text);
+        return old.find() ? old.replaceFirst(line) : line + "\n" + text.replace("\uFEFF", "");
     }
 
     /** Parses {@code HOST:PORT} as the file does. */

@@ -24,7 +24,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The published streams on Kafka, for consumers and tools. */
@@ -55,6 +58,18 @@ public final class KafkaBus implements Bus {
         retry(timeout, () -> {
             new Topics(brokers).prepare(streams);
             return true;
+        });
+    }
+
+    /** Repairs a topic that has fallen behind its sender's trim point, with the first messages that are still held. */
+    public void resumeAt(String stream, Block first, Duration timeout) {
+        retry(timeout, () -> {
+            try (var writer = new TopicWriter(brokers, stream)) {
+                writer.appendAfterGap(first);
+                return true;
+            } catch (ProducerFencedException | InvalidProducerEpochException e) {
+                throw new TimeoutException("the stream's publisher keeps fencing the repair", e);
+            }
         });
     }
 

@@ -75,6 +75,26 @@ final class TopicWriter implements AutoCloseable {
         }
     }
 
+    /**
+     * Writes a block that starts beyond the topic's tail, unless the topic has got that far. It takes the publisher's
+     * place to do so, so neither can write behind the other's back.
+     */
+    void appendAfterGap(Block block) {
+        new Topics(brokers).checkStream(stream);
+        KafkaProducer<byte[], byte[]> producer = spare();
+        producer.initTransactions();
+        long nextOffset = probe.highWatermark(partition);
+        Probe.Tail tail = probe.tail(partition, nextOffset);
+        if (tail.position().id() < block.after().id()) {
+            producer.beginTransaction();
+            Epoch epoch = tail.epoch().orElse(new Epoch(brokers.settings().cluster(), 0, 0));
+            var transaction = new Transaction(producer, epoch, block.count());
+            Entry.encode(block, transaction);
+            transaction.flushAt(nextOffset);
+            producer.commitTransaction();
+        }
+    }
+
     @Override
     public void close() {
         probe.close();

@@ -73,12 +73,7 @@ final class TradeTable implements AutoCloseable {
         Position after = blocks.get(0).after();
         Position last = blocks.get(blocks.size() - 1).last();
         // The cursor goes first: its row lock makes a second ledger wait, and then find that it has lost.
-        moveCursor.setLong(1, last.id());
-        moveCursor.setLong(2, Integer.toUnsignedLong(last.checksum()));
-        moveCursor.setInt(3, omsGroup);
-        moveCursor.setLong(4, after.id());
-        moveCursor.setLong(5, Integer.toUnsignedLong(after.checksum()));
-        if (moveCursor.executeUpdate() == 0) {
+        if (!moveCursor(after, last)) {
             connection.rollback();
             return false;
         }
@@ -87,36 +82,65 @@ final class TradeTable implements AutoCloseable {
         return true;
     }
 
+    /** Moves the cursor over IDs that no longer exist anywhere, and records the gap. */
+    void skip(Position from, Position to) throws SQLException {
+        if (!moveCursor(from, to)) {
+            throw new SQLException("another ledger has moved the cursor of " + Streams.trades(omsGroup));
+        }
+        new Gaps(connection, omsGroup).add(new Gaps.Gap(from, to));
+        connection.commit();
+    }
+
     /** Encodes every row through the cursor again, to see whether the rows give the stream's running checksum. */
     Audit audit() throws SQLException {
         Position cursor = readCursor();
-        Writer encoded = new Writer();
-        long count = 0;
-        int checksum = 0;
+        Position from = Position.START;
         String fault = "";
+        for (Gaps.Gap gap : new Gaps(connection, omsGroup).through(cursor.id())) {
+            fault = fault.isEmpty() ? faultBetween(from, gap.from()) : fault;
+            from = gap.to();
+        }
+        fault = fault.isEmpty() ? faultBetween(from, cursor) : fault;
+        connection.commit();
+        return new Audit(Streams.trades(omsGroup), cursor, fault);
+    }
+
+    private String faultBetween(Position from, Position to) throws SQLException {
+        Writer encoded = new Writer();
+        long id = from.id();
+        int checksum = from.checksum();
         try (PreparedStatement select = connection.prepareStatement(
-                "SELECT " + COLUMNS + " FROM trades WHERE oms_group = ? AND id <= ? ORDER BY id")) {
+                "SELECT " + COLUMNS + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? ORDER BY id")) {
             select.setInt(1, omsGroup);
-            select.setLong(2, cursor.id());
+            select.setLong(2, from.id());
+            select.setLong(3, to.id());
             select.setFetchSize(AUDIT_FETCH_ROWS);
             try (ResultSet row = select.executeQuery()) {
-                while (row.next() && row.getLong(1) == count + 1) {
+                while (row.next() && row.getLong(1) == id + 1) {
                     read(row).write(encoded.beginMessage());
                     encoded.endMessage();
-                    if (++count % AUDIT_FETCH_ROWS == 0) {
+                    if (++id % AUDIT_FETCH_ROWS == 0) {
                         checksum = Checksum.extend(checksum, encoded.view());
                         encoded.clear();
                     }
                 }
             }
         }
-        connection.commit();
-        if (count != cursor.id()) {
-            fault = "trade " + (count + 1) + " is missing";
-        } else if (Checksum.extend(checksum, encoded.view()) != cursor.checksum()) {
-            fault = "the " + count + " rows do not give the stream's checksum";
+        if (id != to.id()) {
+            return "trade " + (id + 1) + " is missing";
         }
-        return new Audit(Streams.trades(omsGroup), cursor, fault);
+        return Checksum.extend(checksum, encoded.view()) == to.checksum()
+                ? ""
+                : "the " + (id - from.id()) + " rows do not give the stream's checksum";
+    }
+
+    private boolean moveCursor(Position from, Position to) throws SQLException {
+        moveCursor.setLong(1, to.id());
+        moveCursor.setLong(2, Integer.toUnsignedLong(to.checksum()));
+        moveCursor.setInt(3, omsGroup);
+        moveCursor.setLong(4, from.id());
+        moveCursor.setLong(5, Integer.toUnsignedLong(from.checksum()));
+        return moveCursor.executeUpdate() > 0;
     }
 
     @Override
@@ -201,6 +225,7 @@ final class TradeTable implements AutoCloseable {
                         matching_group INTEGER NOT NULL, result_id BIGINT NOT NULL, instrument INTEGER NOT NULL,
                         buyer INTEGER NOT NULL, seller INTEGER NOT NULL, price BIGINT NOT NULL, quantity BIGINT NOT NULL,
                         PRIMARY KEY (oms_group, id))""" + options);
+            statement.execute(Gaps.CREATE);
         }
         // SQLite waits for another writer only if the transaction has not yet read.
         connection.commit();

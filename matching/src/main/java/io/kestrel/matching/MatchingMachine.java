@@ -5,8 +5,10 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import io.kestrel.state.LongArray;
@@ -22,10 +24,11 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
-    private static final int LAYOUT_VERSION = 3;
+    private static final int LAYOUT_VERSION = 4;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
+    private final RuleBook ruleBook = new RuleBook(memory);
     private final Queues queues = new Queues(memory);
     private final OrderIndex index = new OrderIndex(memory, queues.orders);
     private final Owners owners = new Owners(memory, queues.orders);
@@ -100,18 +103,32 @@ public final class MatchingMachine implements Machine {
         if (BookCall.isOne(body)) {
             return Ticker.objection(caller, query, BookCall.CODEC.decode(body));
         }
-        return "a matching group takes only market data calls; orders and queries go to order management";
+        return RuleBook.objection(caller, query, body);
     }
 
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
-        return BookCall.Page.CODEC.encode(
-                ticker.watch(BookCall.CODEC.decode(body).instrument(), timeMs));
+        if (BookCall.isOne(body)) {
+            return BookCall.Page.CODEC.encode(
+                    ticker.watch(BookCall.CODEC.decode(body).instrument(), timeMs));
+        }
+        ruleBook.start(Rules.Start.CODEC.decode(body).version());
+        return Rules.CODEC.encode(rules());
     }
 
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
         return BookCall.Page.CODEC.encode(ticker.levels((BookCall.GetLevels) BookCall.CODEC.decode(body)));
+    }
+
+    @Override
+    public Rules rules() {
+        return ruleBook.rules();
+    }
+
+    @Override
+    public void startGeneration(long generation) {
+        lastSequence.set(0, Generations.carry(lastSequence.get(0), generation));
     }
 
     @Override
@@ -127,6 +144,7 @@ public final class MatchingMachine implements Machine {
     @Override
     public void restore(InputStream image) throws IOException {
         memory.restore(image);
+        ruleBook.requireKnown();
     }
 
     public int restingOrders() {

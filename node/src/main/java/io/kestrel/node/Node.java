@@ -46,6 +46,7 @@ public final class Node implements Link.Listener {
     private final Valve valve;
     private final Requests requests;
     private final Feeds feeds;
+    private final Upkeep upkeep;
     private final Repairer repairer;
     private final Writer out = new Writer();
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ public final class Node implements Link.Listener {
         valve = new Valve(parts, routes);
         requests = new Requests(parts, routes, valve);
         feeds = new Feeds(parts);
+        upkeep = new Upkeep(parts, valve, disk);
         repairer = new Repairer(
                 platform,
                 key,
@@ -125,8 +127,10 @@ public final class Node implements Link.Listener {
     public static Settings settings(ClusterConfig config, String name) {
         String group = config.node(name).group();
         Tuning tuning = config.tuning();
+        // A restore replaces every group but the bus, whose members keep their folders.
+        boolean restored = config.generation() > 1 && !Streams.kind(group).equals("bus");
         return new Settings(
-                config.id(),
+                restored ? config.id() + ", generation " + config.generation() : config.id(),
                 group,
                 name,
                 config.members(group),
@@ -135,7 +139,7 @@ public final class Node implements Link.Listener {
                 tuning.snapshotEveryBytes());
     }
 
-    private static Machine machineOf(String group, Outboxes outboxes) {
+    static Machine machineOf(String group, Outboxes outboxes) {
         return switch (Streams.kind(group)) {
             case "oms" -> new OmsMachine(Streams.source(group), outboxes);
             case "matching" -> new MatchingMachine(Streams.source(group), outboxes);
@@ -191,9 +195,9 @@ public final class Node implements Link.Listener {
         if (revoked.size() != revocationsEnforced) {
             revocationsEnforced = revoked.size();
             refused = Set.copyOf(revoked);
-            sessions.keySet().stream()
-                    .filter(link -> revoked.contains(link.identity()))
-                    .forEach(Link::close);
+            sessions.values().stream()
+                    .filter(session -> revoked.contains(session.link.identity()))
+                    .forEach(Session::closeAsRevoked);
         }
     }
 
@@ -213,7 +217,8 @@ public final class Node implements Link.Listener {
         }
         NodeMessage message = NodeMessage.CODEC.decode(frame);
         if (revocationsEnforced > 0 && parts.host().revoked().contains(link.identity())) {
-            throw new MalformedException("the key is revoked");
+            session.closeAsRevoked();
+            return;
         }
         noticeLeadership();
         dispatch(session, message);
@@ -228,6 +233,8 @@ public final class Node implements Link.Listener {
             requests.onFence(session, fence);
         } else if (message instanceof NodeMessage.Call call) {
             requests.onCall(session, call);
+        } else if (message instanceof NodeMessage.Upkeep request) {
+            upkeep.onRequest(session, request);
         } else if (message instanceof NodeMessage.Control control) {
             requests.onControl(session, control);
         } else if (message instanceof NodeMessage.Subscribe subscribe) {
@@ -255,6 +262,7 @@ public final class Node implements Link.Listener {
         if (session != null) {
             requests.forget(session);
             feeds.forget(session);
+            upkeep.forget(session);
             replica.onClose(link);
         }
     }

@@ -44,6 +44,11 @@ final class Session {
         }
     }
 
+    void closeAsRevoked() {
+        send(new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, "refused: this key is revoked"));
+        link.close();
+    }
+
     Scope scope() {
         return link.identity().scope();
     }

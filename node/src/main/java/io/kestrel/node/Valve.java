@@ -22,17 +22,25 @@ final class Valve {
     private final Routes routes;
     private long nextNs;
     private long nextTickNs;
+    private long heldUntilNs;
 
     Valve(Parts parts, Routes routes) {
         this.parts = parts;
         this.routes = routes;
         this.nextNs = parts.platform().nanoTime();
         this.nextTickNs = nextNs;
+        this.heldUntilNs = nextNs;
+    }
+
+    /** Closes the valve for a time, so that a backup finds the groups at rest. It opens again by itself. */
+    void hold(int millis) {
+        heldUntilNs = parts.platform().nanoTime() + millis * 1_000_000L;
     }
 
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     boolean isOpen() {
-        if (!parts.replica().hasRoom()
+        if (parts.platform().nanoTime() - heldUntilNs < 0
+                || !parts.replica().hasRoom()
                 || parts.replica().isLogFull()
                 || !(parts.host().machine() instanceof OmsMachine oms)) {
             return false;

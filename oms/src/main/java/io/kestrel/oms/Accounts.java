@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Generations;
 import io.kestrel.state.Fields;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -52,6 +53,8 @@ final class Accounts {
     static final int OWN_LIMITS = 2;
 
     static final int CANCEL_ON_DISCONNECT = 4;
+    /** Nobody has logged in since a restore, so the stored login may not be the latest. */
+    static final int RESTORED = 8;
 
     private final LongArray slots;
     private final Pool hot;
@@ -59,11 +62,24 @@ final class Accounts {
     /** For each range, its first account, its last and its stride. */
     private final LongArray ranges;
 
+    /** Where the report numbers of an account start when it is first used. */
+    private final LongArray reportsStart;
+
     Accounts(Memory memory) {
         slots = memory.array(1);
         hot = new Pool(memory, HOT_FIELDS);
         details = new Pool(memory, DETAIL_FIELDS);
         ranges = memory.array(0);
+        reportsStart = memory.array(1);
+    }
+
+    /** No report number is given out twice, so a trader who resumes from before a restore is told of the gap. */
+    void startGeneration(long generation) {
+        reportsStart.set(0, Generations.start(generation));
+        for (int slot = 1; slot <= lastSlot(); slot++) {
+            set(slot, LAST_REPORT, reportsStart.get(0));
+            setFlag(slot, RESTORED, true);
+        }
     }
 
     List<AccountRange> ranges() {
@@ -111,6 +127,7 @@ final class Accounts {
             slot = hot.allocate();
             details.allocate();
             setInt(slot, ID, account);
+            set(slot, LAST_REPORT, reportsStart.get(0));
             slots.grow(account / 2 + 1);
             slots.add(account / 2, (long) slot << halfOf(account));
         }

@@ -8,6 +8,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Machine;
@@ -162,6 +163,16 @@ public final class OmsMachine implements Machine {
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
         return OmsReply.CODEC.encode(queries.answer((OmsCall.Query) OmsCall.CODEC.decode(body)));
+    }
+
+    @Override
+    public Rules rules() {
+        return new Rules(RULES_VERSION, state.venue.rulesVersion());
+    }
+
+    @Override
+    public void startGeneration(long generation) {
+        state.accounts.startGeneration(generation);
     }
 
     @Override

@@ -55,7 +55,7 @@ final class Sessions {
         }
         int slot = accounts.slot(login.account);
         long logins = accounts.detail(slot, Accounts.LOGINS);
-        if (logins == 0 || isLive(slot, login.token)) {
+        if (logins == 0 || accounts.has(slot, Accounts.RESTORED) || isLive(slot, login.token)) {
             return Outcome.ACCEPTED;
         }
         long latest = accounts.detail(slot, Accounts.TOKEN);
@@ -83,6 +83,7 @@ final class Sessions {
         accounts.setDetail(slot, Accounts.GATEWAY, login.gateway);
 
         accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, cancels);
+        accounts.setFlag(slot, Accounts.RESTORED, false);
         windows.open(slot);
         if (cancels) {
             leases.grant(login.gateway);

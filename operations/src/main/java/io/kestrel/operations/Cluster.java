@@ -132,7 +132,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** With Kafka, creates missing topics and refuses unsafe settings. */
-    void prepareBus() {
+    public void prepareBus() {
         if (!config.kafka().isEmpty() && bus() instanceof KafkaBus topics) {
             topics.prepare(KAFKA_TIMEOUT);
         }

@@ -76,7 +76,7 @@ public final class Creation {
     }
 
     /** What is in a node's data folder, apart from its lock and what a new file system starts with. */
-    static List<Path> contentsOf(NodeConfig node) throws IOException {
+    public static List<Path> contentsOf(NodeConfig node) throws IOException {
         if (!Files.exists(node.dataDir())) {
             return List.of();
         }

@@ -9,6 +9,7 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.Dialer;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import java.io.IOException;
@@ -38,8 +39,22 @@ public final class Maintenance {
         if (!cluster.config().replicatedGroups().contains(group)) {
             throw new IllegalArgumentException("the cluster has no replicated group named " + group);
         }
-        return Await.value(HANDOVER, () -> cluster.status().leader(group))
+        return Await.value(
+                        HANDOVER, () -> unlessRefused(cluster.status(), group).leader(group))
                 .orElseThrow(() -> new KestrelException(group + " has no leader; see kestrel status"));
+    }
+
+    /** No leader will ever be seen through a key that most members refuse. */
+    private static ClusterStatus unlessRefused(ClusterStatus status, String group) {
+        List<NodeState> members = status.group(group);
+        List<String> refusals = members.stream()
+                .filter(member -> Dialer.isRefusal(member.note()))
+                .map(NodeState::summary)
+                .toList();
+        if (2 * refusals.size() > members.size()) {
+            throw new KestrelException(String.join("; ", refusals));
+        }
+        return status;
     }
 
     /** Moves a group's leadership to a member, or to the best placed one if {@code to} is empty. */

@@ -46,6 +46,15 @@ public final class Dialer implements Link.Listener {
         return lastFailure;
     }
 
+    /** Whether the last handshake failed for a reason that trying again will not cure, such as a wrong key. */
+    public boolean isRefused() {
+        return !open && isRefusal(lastFailure);
+    }
+
+    public static boolean isRefusal(String cause) {
+        return cause.startsWith("refused: ") && !cause.startsWith("refused: busy");
+    }
+
     /** Drops a link that has gone silent: after a partition, a new one works long before TCP revives the old. */
     public void redial() {
         if (link != null) {

@@ -64,6 +64,18 @@ public final class GroupLink {
         return standbys.values().stream().map(Standby::describe).collect(Collectors.joining("; "));
     }
 
+    /** Why most members refuse this key or this release, which no waiting will change; or else empty. */
+    public String refusal() {
+        if (leader != null) {
+            return "";
+        }
+        int refusing = 0;
+        for (Standby standby : standbys.values()) {
+            refusing += standby.isRefused() ? 1 : 0;
+        }
+        return 2 * refusing > standbys.size() ? describe() : "";
+    }
+
     public void close() {
         standbys.values().forEach(standby -> standby.dialer.stop());
         leader = null;
@@ -102,6 +114,7 @@ public final class GroupLink {
         private final Dialer dialer;
         private long heardNs;
         private long probedNs;
+        private String rejection = "";
 
         Standby(Member member) {
             this.member = member;
@@ -120,8 +133,13 @@ public final class GroupLink {
             }
         }
 
+        boolean isRefused() {
+            return !rejection.isEmpty() || dialer.isRefused();
+        }
+
         String describe() {
-            return member.name() + ": " + (dialer.link() == null ? dialer.lastFailure() : "connected");
+            String state = dialer.link() == null ? dialer.lastFailure() : "connected";
+            return member.name() + ": " + (rejection.isEmpty() ? state : rejection);
         }
 
         @Override
@@ -135,7 +153,11 @@ public final class GroupLink {
         public void onFrame(Link link, DirectBuffer frame) {
             heardNs = platform.nanoTime();
             NodeMessage message = NodeMessage.CODEC.decode(frame);
-            if (message instanceof NodeMessage.Leadership claim) {
+            if (message instanceof NodeMessage.Rejected rejected
+                    && rejected.call() == NodeMessage.Rejected.WHOLE_LINK) {
+                rejection = rejected.cause();
+            } else if (message instanceof NodeMessage.Leadership claim) {
+                rejection = "";
                 if (link.equals(leader) && claim.leading()) {
                     adopt(claim.members());
                 }

@@ -84,7 +84,10 @@ public sealed interface NodeMessage {
 
     /** The node refuses a call or control request for good, and did nothing. */
     @Tag(47)
-    record Rejected(long call, String cause) implements NodeMessage {}
+    record Rejected(long call, String cause) implements NodeMessage {
+        /** In place of a call's number: the key itself is refused, and the link closes. */
+        public static final long WHOLE_LINK = -1;
+    }
 
     /**
      * A gateway's batch for the leader's log. A link may have {@link #WINDOW_BYTES} of batches that no
@@ -126,6 +129,31 @@ public sealed interface NodeMessage {
     /** Has a new order-management group read results from here on. It does nothing once the group has sent orders there. */
     @Tag(62)
     record StartReading(long call, String stream, Position after) implements Control {}
+
+    /** The requests behind backup and repair. Some have a {@link Reply} with a body. */
+    sealed interface Upkeep extends Control {}
+
+    /** Has the order-management leader keep gateways' batches waiting. Answered once all earlier ones are applied. */
+    @Tag(70)
+    record HoldInput(long call, int millis) implements Upkeep {
+        public static final int MAX_MILLIS = 1000;
+    }
+
+    /** Offset 0 opens the node's snapshot, which then stays readable on this link. The last piece is empty. */
+    @Tag(71)
+    record ReadSnapshot(long call, long offset) implements Upkeep {}
+
+    /** Has a node with no leader work out, on a copy, where its whole log leads, and compare that with others' tails. */
+    @Tag(72)
+    record Rehearse(long call, List<NodeStatus.Input> tails) implements Upkeep {}
+
+    /** Moves a stream on the bus forward, over messages that its sender has trimmed. Answered once committed. */
+    @Tag(73)
+    record Skip(long call, String stream, Position to) implements Upkeep {}
+
+    /** Any replica answers with its {@link Rules}. */
+    @Tag(74)
+    record GetRules(long call) implements Upkeep {}
 
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {

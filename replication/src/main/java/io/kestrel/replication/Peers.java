@@ -137,7 +137,7 @@ final class Peers {
         public void onOpen(Link link) {
             waiting = false;
             Member self = new Member(replica.name(), requireNonNull(addresses.get(replica.name())));
-            reply(link, new PeerMessage.Hello(replica.settings.group(), self, member.name()));
+            reply(link, new PeerMessage.Hello(replica.settings.groupStamp(), self, member.name()));
             replica.onConnected(member.name());
         }
 

@@ -86,6 +86,7 @@ public final class Replica {
         }
         boolean more = applier.run();
         if (role instanceof Leader leader && leader.isReady()) {
+            forced = false;
             leader.runConfirmed();
         }
         return more;
@@ -113,13 +114,13 @@ public final class Replica {
         if (from != null) {
             onMessage(from, link, message);
         } else if (message instanceof PeerMessage.Hello hello
-                && hello.group().equals(settings.group())
+                && hello.group().equals(settings.groupStamp())
                 && hello.to().equals(name())) {
             callers.put(link, hello.from().name());
             peers.locate(hello.from());
         } else {
             throw new MalformedException(
-                    "this is " + name() + " of " + settings.group() + ", which the caller did not greet");
+                    "this is " + name() + " of " + settings.groupStamp() + ", which the caller did not greet");
         }
     }
 
@@ -144,6 +145,22 @@ public final class Replica {
     /** Whether this node may take input and publish output. */
     public boolean isLeading() {
         return role instanceof Leader leader && leader.isReady() && !stopping;
+    }
+
+    /** Whether this node has been elected, or hears one that has. */
+    public boolean hasLeader() {
+        return role instanceof Leader
+                || (role instanceof Follower follower && follower.hasLiveLeader(platform.nanoTime()));
+    }
+
+    /** Gives a spare machine this node's snapshot and its whole log, committed or not. It blocks the loop. */
+    public void replayInto(StateMachine spare) throws IOException {
+        for (long index = snapshots.loadInto(spare).index() + 1; index <= log.lastIndex(); index++) {
+            Entry entry = log.entry(index);
+            if (entry.type() == Entry.COMMAND) {
+                spare.apply(index, entry.timeMs(), entry.payload());
+            }
+        }
     }
 
     public boolean isRecovering() {
@@ -354,7 +371,8 @@ public final class Replica {
 
     void onLeaderFound() {
         leaderlessTerms = 0;
-        forced = false;
+        // An election alone admits no other member, so a forced leader may need to win again.
+        forced &= role instanceof Leader;
         waitingFor = "a leader";
     }
 
@@ -396,13 +414,16 @@ public final class Replica {
     }
 
     private String force() {
-        if (role instanceof Leader
-                || (role instanceof Follower follower
-                        && follower.hasLiveLeader(platform.nanoTime())
-                        && store.isAdmitted())) {
+        if (role instanceof Leader || (hasLeader() && store.isAdmitted())) {
             return "the group has a leader, and " + name() + " is admitted";
         }
         platform.log("admitted by force, with entries through " + log.lastIndex());
+        if (!hasLeader()) {
+            // The lost members may have fenced receivers in terms that this node never saw. Elections are far rarer
+            // than
+            // seconds, so the clock is above them all. If it is wrong, receivers refuse by term and nothing is harmed.
+            observe(Math.max(term() + 1, platform.epochMillis() / 1000));
+        }
         forced = true;
         store.admit(name());
         return "";

@@ -33,17 +33,25 @@ final class SnapshotFile {
     /** Reads a file into the state machine, which keeps its old state if this throws. */
     static Snapshot restore(Disk disk, String name, Settings settings, StateMachine machine) throws IOException {
         try (Disk.File file = disk.open(name)) {
-            Chunks chunks = new Chunks(file);
-            chunks.next();
-            Snapshot head = HEAD.open(new UnsafeBuffer(chunks.chunk, 0, chunks.chunk.limit()), 0);
-            if (head == null) {
-                throw new DamagedException(0);
-            }
-            ForeignDataException.check(head.owner(), settings.groupStamp());
-            chunks.next();
-            machine.restore(chunks);
-            return head;
+            Opened opened = open(file);
+            ForeignDataException.check(opened.head.owner(), settings.groupStamp());
+            machine.restore(opened.image);
+            return opened.head;
         }
+    }
+
+    /** The image is checked as it is read. */
+    record Opened(Snapshot head, InputStream image) {}
+
+    static Opened open(Disk.File file) throws IOException {
+        Chunks chunks = new Chunks(file);
+        chunks.next();
+        Snapshot head = HEAD.open(new UnsafeBuffer(chunks.chunk, 0, chunks.chunk.limit()), 0);
+        if (head == null) {
+            throw new DamagedException(0);
+        }
+        chunks.next();
+        return new Opened(head, chunks);
     }
 
     /** Frames chunks for one file. */

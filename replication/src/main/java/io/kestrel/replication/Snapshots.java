@@ -55,6 +55,10 @@ final class Snapshots {
         return valid;
     }
 
+    Snapshot loadInto(StateMachine spare) throws IOException {
+        return valid.equals(Snapshot.NONE) ? valid : SnapshotFile.restore(disk, SnapshotFile.VALID, settings, spare);
+    }
+
     boolean isBusy() {
         return owner != null;
     }

@@ -175,6 +175,26 @@ class RecoveryTest {
     }
 
     @Test
+    void aForcedAdmissionOutlastsAFirstTermThatAdmitsNobody() {
+        var scenario = new Scenario(3);
+        Replica survivor = scenario.awaitLeader("matching-1");
+        List<Replica> peers = scenario.peersOf(survivor);
+        peers.forEach(peer -> scenario.replaceDisk(peer, SimDisk.Backup.EMPTY));
+        scenario.group("matching-1").hosts().forEach(Host::start);
+        scenario.waitSeconds(3);
+        var unusedAnswer = scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new);
+        scenario.exchange.await(
+                "its election", () -> !scenario.statusOf(survivor).leader().isEmpty());
+
+        peers.forEach(peer -> peer.host().crash());
+        scenario.waitSeconds(1);
+        peers.forEach(peer -> peer.host().start());
+
+        assertThat(scenario.awaitLeader("matching-1")).isEqualTo(survivor);
+        scenario.healAndAudit();
+    }
+
+    @Test
     void nothingIsAnsweredBeforeItIsSynced() {
         var scenario = new Scenario(3);
         List<Host> matching = scenario.group("matching-1").hosts();

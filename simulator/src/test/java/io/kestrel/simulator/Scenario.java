@@ -70,7 +70,7 @@ final class Scenario {
         exchange.await(to + " leads", () -> to.hasRole("leader"));
     }
 
-    CompletableFuture<Boolean> changeMembers(Replica leader, List<Replica> members) {
+    CompletableFuture<?> changeMembers(Replica leader, List<Replica> members) {
         List<Member> roll = members.stream().map(Replica::member).toList();
         return exchange.operator().control(leader, call -> new NodeMessage.ChangeMembers(call, roll));
     }

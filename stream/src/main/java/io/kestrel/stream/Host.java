@@ -3,8 +3,6 @@ package io.kestrel.stream;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Position;
-import io.kestrel.replication.Envelope;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
 import java.io.IOException;
@@ -23,12 +21,6 @@ public final class Host implements StateMachine {
     public interface Observer {
         void onApplied(long index, Applied applied);
     }
-
-    record Output(String stream, Position trimmed, Position last) {}
-
-    record Positions(List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked) {}
-
-    private static final Envelope<Positions> POSITIONS = new Envelope<>(Positions.class);
 
     private final Buffers buffers;
     private final Function<Outboxes, Machine> factory;
@@ -89,19 +81,22 @@ public final class Host implements StateMachine {
             reply = machine.onCommand(call.body(), timeMs);
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
+        } else if (command instanceof LogCommand.Skip skip
+                && open(skip.stream()).skipTo(skip.to())) {
+            buffers.named(skip.stream()).skipTo(skip.to(), skip.to());
         }
         observer.onApplied(index, refusal == null && reply == null ? Applied.DONE : new Applied(refusal, reply));
     }
 
     @Override
     public long digest() {
-        return 31 * machine.digest() + POSITIONS.seal(positions()).getInt(0);
+        return 31 * machine.digest() + Positions.ENVELOPE.seal(positions()).getInt(0);
     }
 
     @Override
     public Image image() {
         buffers.mark();
-        Image head = Image.of(POSITIONS.seal(positions()));
+        Image head = Image.of(Positions.ENVELOPE.seal(positions()));
         Image body = machine.image();
         boolean[] inBody = {false};
         return chunk -> {
@@ -120,30 +115,34 @@ public final class Host implements StateMachine {
 
     @Override
     public void restore(InputStream image) throws IOException {
-        Positions positions = POSITIONS.read(image);
+        Positions positions = Positions.ENVELOPE.read(image);
         Machine restored = factory.apply(buffers);
         restored.restore(image);
         if (image.read() >= 0) {
             throw new IllegalStateException("the machine did not read its whole image");
         }
+        if (positions.startsGeneration() > 0) {
+            restored.startGeneration(positions.startsGeneration());
+        }
         machine = restored;
         revoked.clear();
-        revoked.addAll(positions.revoked);
+        revoked.addAll(positions.revoked());
         inlets.clear();
-        positions.inputs.forEach(input -> inlets.put(input.name(), new Inlet(input)));
-        positions.outputs.forEach(output -> buffers.named(output.stream).skipTo(output.trimmed, output.last));
+        positions.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
+        positions.outputs().forEach(output -> buffers.named(output.stream()).skipTo(output.trimmed(), output.last()));
         buffers.mark();
     }
 
     /** An empty stream is left out, because a restored machine may ask for its outbox earlier or later. */
-    private Positions positions() {
+    Positions positions() {
         return new Positions(
                 inputs(),
                 buffers.all().stream()
                         .filter(buffer -> buffer.lastId() > 0)
-                        .map(buffer -> new Output(buffer.name(), buffer.trimmed(), buffer.last()))
+                        .map(buffer -> new Positions.Output(buffer.name(), buffer.trimmed(), buffer.last()))
                         .toList(),
-                List.copyOf(revoked));
+                List.copyOf(revoked),
+                0);
     }
 
     private Inlet open(String stream) {

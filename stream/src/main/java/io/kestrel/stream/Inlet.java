@@ -50,6 +50,13 @@ public final class Inlet {
         return admit(epoch);
     }
 
+    /** Returns whether the position is ahead of the tail. */
+    boolean skipTo(Position position) {
+        boolean ahead = position.id() > tail.id();
+        tail = ahead ? position : tail;
+        return ahead;
+    }
+
     NodeMessage.@Nullable Refusal admit(Epoch epoch) {
         NodeMessage.Refusal refusal = check(epoch);
         staleRefusals += refusal == NodeMessage.Refusal.STALE_TERM ? 1 : 0;

@@ -41,6 +41,10 @@ public sealed interface LogCommand {
     @Tag(8)
     record Note(Identity by, String action) implements LogCommand {}
 
+    /** Moves an inlet and the buffer of the same name forward, over messages that will never come. */
+    @Tag(16)
+    record Skip(Identity by, String stream, Position to) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

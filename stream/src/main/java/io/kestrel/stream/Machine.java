@@ -4,6 +4,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rules;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,6 +67,14 @@ public interface Machine {
     default long trimLimit(String stream) {
         return Long.MAX_VALUE;
     }
+
+    /** The newest version of its rules that this release knows, and the one that the log has started. */
+    default Rules rules() {
+        return new Rules(1, 1);
+    }
+
+    /** The state has come from a backup. Numbers that it may have given out since must move beyond that generation. */
+    default void startGeneration(long generation) {}
 
     /** A cheap checksum of the state, equal on replicas that have applied the same input, restored or not. */
     long digest();

@@ -59,6 +59,11 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
+    /** Opens any file for reading alone, with no lock. */
+    public static File reading(Path file) throws IOException {
+        return new OpenFile(FileChannel.open(file, READ));
+    }
+
     @Override
     public Disk folder(String name) throws IOException {
         createDurably(resolve(name));

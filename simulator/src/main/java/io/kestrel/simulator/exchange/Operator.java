@@ -57,7 +57,7 @@ public final class Operator {
     }
 
     /** The future fails if the node refuses, dies or stays silent. */
-    public CompletableFuture<Boolean> control(Replica replica, LongFunction<NodeMessage.Control> request) {
+    public CompletableFuture<DirectBuffer> control(Replica replica, LongFunction<NodeMessage.Control> request) {
         requireNonNull(platform).log("asks " + replica + " for " + request.apply(0));
         return errand(replica, connection -> connection.control(request, PATIENCE));
     }

@@ -1,0 +1,172 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.recovery.Backup;
+import io.kestrel.operations.recovery.BackupTaker;
+import io.kestrel.operations.recovery.BusRepair;
+import io.kestrel.operations.recovery.Plan;
+import io.kestrel.operations.recovery.Planner;
+import io.kestrel.operations.recovery.Restorer;
+import io.kestrel.operations.recovery.Survivor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for data that may be lost, or has been. */
+final class RecoveryCommands {
+    private RecoveryCommands() {}
+
+    @Command(name = "backup", description = "Copy the cluster's state into a folder while it trades.")
+    static final class TakeBackup extends ClusterCommand {
+        @Option(names = "--to", paramLabel = "FOLDER", required = true, description = "A new or empty folder.")
+        private Path folder;
+
+        @Option(
+                names = "--hold-ms",
+                paramLabel = "N",
+                description = "The longest that new requests wait. Default: ${DEFAULT-VALUE}.")
+        private int holdMillis = 250;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            System.out.println(new BackupTaker(cluster, folder, System.out::println)
+                    .take(holdMillis)
+                    .summary());
+        }
+    }
+
+    @Command(name = "check-backup", description = "Read a whole backup, and say what it holds.")
+    static final class CheckBackup implements Callable<Integer> {
+        @Parameters(paramLabel = "FOLDER")
+        private Path folder;
+
+        @Override
+        public Integer call() throws IOException {
+            System.out.println(Backup.open(folder).summary());
+            return 0;
+        }
+    }
+
+    @Command(name = "restore", description = "Start a new generation of a stopped cluster from a backup.")
+    static final class RestoreBackup extends ClusterCommand {
+        @Option(names = "--from", paramLabel = "FOLDER", required = true)
+        private Path folder;
+
+        @Option(names = "--accept-data-loss", description = "Go on although more was published than the backup holds.")
+        private boolean acceptLoss;
+
+        @Option(names = "--bus-lost", description = "The bus is gone too. Make a new one, and let IDs jump.")
+        private boolean busLost;
+
+        @Option(
+                names = "--save-missing",
+                paramLabel = "FOLDER",
+                description = "First write, as CSV, what the bus holds and the backup lacks.")
+        private @Nullable Path missingFolder;
+
+        @Option(
+                names = "--generation",
+                paramLabel = "N",
+                description = "The least new generation, if the cluster's file is older than the last restore.")
+        private long leastGeneration;
+
+        @Option(
+                names = "--write-plan",
+                paramLabel = "FILE",
+                description = "For separate hosts: decide, and change nothing.")
+        private @Nullable Path planOut;
+
+        @Option(
+                names = "--plan",
+                paramLabel = "FILE",
+                description = "For separate hosts: restore this machine's nodes as decided.")
+        private @Nullable Path planIn;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            if (planIn != null && (planOut != null || acceptLoss || busLost || leastGeneration != 0)) {
+                throw new IllegalArgumentException("a plan has made every choice, so --plan takes only --from");
+            }
+            if (missingFolder != null && (planIn != null || busLost)) {
+                throw new IllegalArgumentException(
+                        "--save-missing asks the bus, so it goes with neither --plan nor --bus-lost");
+            }
+            Backup backup = Backup.open(folder);
+            Plan plan = planIn != null ? Plan.read(planIn) : decide(cluster, backup);
+            if (planOut != null) {
+                plan.write(planOut);
+                System.out.println("Next, run restore with --plan on every host.");
+            } else {
+                new Restorer(backup, plan, System.out::println).apply(cluster);
+                System.out.println("This machine is in generation " + plan.generation() + ". Next, run up"
+                        + (plan.busLost() ? ", and then repair-bus --consumers-from " + folder : ""));
+            }
+        }
+
+        private Plan decide(Cluster cluster, Backup backup) throws IOException {
+            Planner planner = new Planner(cluster, backup, System.out::println);
+            if (planOut == null
+                    && cluster.localProcesses().size()
+                            < cluster.config().nodes().size()) {
+                throw new IllegalArgumentException(
+                        "some nodes are on other hosts: run this once with --write-plan, and then on each host with --plan");
+            }
+            if (busLost) {
+                return planner.withoutTheBus(acceptLoss, leastGeneration);
+            }
+            if (planOut == null) {
+                planner.startWitnesses();
+            }
+            if (missingFolder != null) {
+                planner.saveMissing(missingFolder);
+            }
+            return planner.withTheBus(acceptLoss, leastGeneration);
+        }
+    }
+
+    @Command(
+            name = "repair-bus",
+            description = "Move a bus that is behind a trim point up to it, so that output resumes.")
+    static final class RepairBus extends ClusterCommand {
+        @Option(
+                names = "--consumers-from",
+                paramLabel = "BACKUP",
+                description = "First register the consumers that this backup names.")
+        private @Nullable Path backup;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            BusRepair repair = new BusRepair(cluster, System.out::println);
+            if (backup != null) {
+                repair.registerConsumersOf(Backup.open(backup));
+            }
+            repair.run();
+        }
+    }
+
+    @Command(
+            name = "force-admission",
+            description = "Let a replica vote on the log that it has, unless it is seen to lack entries.")
+    static final class ForceAdmission extends ClusterCommand {
+        @Parameters(paramLabel = "NODE")
+        private String name;
+
+        @Option(
+                names = "--accept-data-loss",
+                required = true,
+                description = "Confirms that the missing members will not return.")
+        private boolean accepted;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            if (!accepted) {
+                throw new IllegalArgumentException("forcing an admission needs --accept-data-loss");
+            }
+            new Survivor(cluster, name, System.out::println).admit();
+        }
+    }
+}

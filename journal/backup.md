@@ -1,0 +1,46 @@
+# Backup, restore and a lost majority
+
+The options below were weighed by reasoning, and only the chosen ones were built.
+
+## One moment in a cycle
+
+Order management feeds matching, and matching feeds order management. Whichever is snapshotted later may have received
+what the other's snapshot has not yet sent, so no order of snapshots is safe by itself.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Markers through the streams (Chandy-Lamport) | No pause | A new kind of message in every stream, Kafka's too, and the messages in flight must be saved and replayed |
+| Roll matching forward at restore | No pause | Needs the orders after its snapshot, which are trimmed within 100 ms |
+| **Hold new requests until nothing is in flight** | The snapshots alone are the backup, and their heads prove it | Requests wait for about one trip through the cluster |
+
+The hold ends by itself, so a dead tool cannot stop trading. Nothing rests on its timing: the tool compares the stream
+positions inside the downloaded snapshots, and tries again if they differ. Because nothing is in flight, a restore can
+move both ends of each stream by rewriting only the head of each image.
+
+## Which numbers go on, and which jump
+
+Published IDs go on from the bus's tail, so consumers keep one chain. Nothing survives to say how far the other counters
+had got, so they move by 2^48. That makes a sequence or a report number 7 bytes on the wire, where it was up to 4 or so.
+
+The first plan left report numbers alone and relied on the gateway's `ahead` check. That check passes once the restored
+account has had as many new reports as were lost, and the trader then misses them in silence. Jumping them reuses the
+path that already exists for expired reports. Request numbers stay, because only the trader advances them.
+
+## Judging a survivor
+
+Its status is no guide: a node with no leader has applied only its snapshot. Applying the rest for real cannot be undone.
+So it replays its log on a spare machine, and the outcome is compared by checksum as well as by ID, since an uncommitted
+tail of an old term gives other messages under the same IDs. There is no flag to admit one that lacks entries. The other
+group has acted on those entries, and only a restore makes the two agree again.
+
+## What the tests found
+
+- **A forced admission could be spent on nothing.** On a busy machine a forced group stayed without a leader for good.
+  The simulator reproduced that by stopping the empty peers just after the election: the force had ended with the
+  election, before any peer was admitted. It now lasts until the node has a majority.
+- **A trader who logged on after the backup was shut out** by the restored, older login. The first login after a restore
+  is now always accepted.
+- **`tail` cannot show the missing range.** It reads from the sender, which is stopped, and later restored. Hence
+  `--save-missing`.
+- **A broker made a deleted topic again**, with one replica and a week's retention, before the repair could. The repair
+  refuses such a topic, and the manual says to turn that off.

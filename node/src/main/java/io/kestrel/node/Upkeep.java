@@ -1,0 +1,97 @@
+package io.kestrel.node;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Rules;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Rehearsal;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A node's side of backup and repair. */
+final class Upkeep {
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
+
+    private final Parts parts;
+    private final Valve valve;
+    private final Disk disk;
+    private final SnapshotDownloads downloads;
+
+    Upkeep(Parts parts, Valve valve, Disk disk) {
+        this.parts = parts;
+        this.valve = valve;
+        this.disk = disk;
+        this.downloads = new SnapshotDownloads(parts.platform(), disk);
+    }
+
+    void onRequest(Session session, NodeMessage.Upkeep request) {
+        Consumer<DirectBuffer> reply = body -> session.send(new NodeMessage.Reply(request.call(), body));
+        String refusal = "";
+        if (request instanceof NodeMessage.GetRules) {
+            reply.accept(Rules.CODEC.encode(parts.host().machine().rules()));
+        } else if (session.scope() != Scope.ADMIN) {
+            refusal = "this needs an admin key";
+        } else if (request instanceof NodeMessage.ReadSnapshot read) {
+            downloads.onRead(session, read);
+        } else if (request instanceof NodeMessage.Rehearse rehearse) {
+            refusal = rehearse(rehearse.tails(), reply);
+        } else if (!parts.replica().isLeading()) {
+            refusal = parts.replica().name() + " is not the leader";
+        } else if (request instanceof NodeMessage.HoldInput hold) {
+            refusal = hold(session.link.identity(), hold.millis(), reply);
+        } else if (request instanceof NodeMessage.Skip skip) {
+            refusal = skip(session.link.identity(), skip, reply);
+        }
+        if (!refusal.isEmpty()) {
+            session.send(new NodeMessage.Rejected(request.call(), refusal));
+        }
+    }
+
+    void forget(Session session) {
+        downloads.forget(session);
+    }
+
+    private String hold(Identity by, int millis, Consumer<DirectBuffer> reply) {
+        if (millis < 0 || millis > NodeMessage.HoldInput.MAX_MILLIS) {
+            return "input is held for at most " + NodeMessage.HoldInput.MAX_MILLIS + " ms";
+        }
+        valve.hold(millis);
+        parts.proposer()
+                .propose(
+                        new LogCommand.Note(by, "held the input for " + millis + " ms"),
+                        applied -> reply.accept(NOTHING));
+        return "";
+    }
+
+    private String skip(Identity by, NodeMessage.Skip skip, Consumer<DirectBuffer> reply) {
+        if (!parts.kind().equals("bus") || !parts.config().publishedStreams().contains(skip.stream())) {
+            return "only the bus skips, and only in the cluster's own streams";
+        }
+        parts.proposer().propose(new LogCommand.Skip(by, skip.stream(), skip.to()), applied -> reply.accept(NOTHING));
+        return "";
+    }
+
+    /** This stops the loop for as long as a restart would take, which costs a group with no leader nothing. */
+    private String rehearse(List<NodeStatus.Input> tails, Consumer<DirectBuffer> reply) {
+        if (parts.replica().hasLeader()) {
+            return parts.group() + " has a leader";
+        }
+        try {
+            reply.accept(Rehearsal.Findings.CODEC.encode(Rehearsal.run(
+                    parts.platform(),
+                    disk,
+                    parts.replica(),
+                    outboxes -> Node.machineOf(parts.group(), outboxes),
+                    tails)));
+            return "";
+        } catch (IOException e) {
+            return "its snapshot cannot be read: " + e.getMessage();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.kestrel.operations.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.DurableFiles;
+import io.kestrel.operations.Maintenance;
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.real.FileDisk;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.replication.Transplant;
+import io.kestrel.stream.Positions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+
+/** Copies a trading cluster into a folder, over the network. */
+public final class BackupTaker {
+    private static final Duration CALL = Duration.ofSeconds(30);
+    private static final Duration SNAPSHOT = Duration.ofMinutes(30);
+    private static final int ATTEMPTS = 10;
+    /** Lets the traders who were held catch up. */
+    private static final long PAUSE_NS = 1_000_000_000;
+
+    private final Cluster cluster;
+    private final Wiring wiring;
+    private final Path folder;
+    private final Consumer<String> progress;
+    private final Map<String, NodeClient> leaders = new TreeMap<>();
+
+    public BackupTaker(Cluster cluster, Path folder, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.wiring = new Wiring(cluster.config());
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    /** Each attempt holds new requests back for at most {@code holdMillis}. */
+    public Backup take(int holdMillis) throws IOException {
+        if (holdMillis < 1 || holdMillis > NodeMessage.HoldInput.MAX_MILLIS) {
+            throw new IllegalArgumentException("the hold is from 1 to " + NodeMessage.HoldInput.MAX_MILLIS + " ms");
+        }
+        prepareFolder();
+        for (int attempt = 1; ; attempt++) {
+            findLeaders();
+            try {
+                Manifest manifest = copy(holdMillis);
+                RecordFile.write(folder.resolve(Backup.MANIFEST), Manifest.class, manifest);
+                return new Backup(folder, manifest);
+            } catch (KestrelException e) {
+                if (attempt == ATTEMPTS) {
+                    throw new KestrelException("no backup after " + ATTEMPTS + " attempts: " + e.getMessage(), e);
+                }
+                progress.accept("trying again, because " + e.getMessage());
+                LockSupport.parkNanos(PAUSE_NS);
+            }
+        }
+    }
+
+    private void prepareFolder() throws IOException {
+        if (Files.exists(folder) && !Files.isDirectory(folder)) {
+            throw new IllegalArgumentException(folder + " is not a folder");
+        }
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        try (Stream<Path> entries = Files.list(folder)) {
+            if (entries.findAny().isPresent()) {
+                throw new IllegalArgumentException(folder + " is not empty; each backup needs a folder of its own");
+            }
+        }
+        DurableFiles.sync(folder.resolve(".."));
+    }
+
+    private void findLeaders() throws IOException {
+        for (String group : wiring.groups()) {
+            leaders.put(
+                    group,
+                    cluster.node(
+                            new Maintenance(cluster, progress).leaderOf(group).name()));
+        }
+    }
+
+    private Manifest copy(int holdMillis) throws IOException {
+        long startNs = System.nanoTime();
+        Map<String, Long> indexes = new Cut(wiring, leaders).take(holdMillis);
+        long timeMs = System.currentTimeMillis();
+        progress.accept("held new requests for at most "
+                + Math.min(holdMillis, (System.nanoTime() - startNs) / 1_000_000) + " ms");
+        Map<String, Positions> heads = new TreeMap<>();
+        List<Path> files = new ArrayList<>();
+        for (Map.Entry<String, Long> index : indexes.entrySet()) {
+            heads.put(index.getKey(), copySnapshot(index.getKey(), index.getValue()));
+            files.add(Backup.snapshotIn(folder, index.getKey()));
+        }
+        wiring.inFlight(heads).ifPresent(cause -> {
+            throw new KestrelException("the snapshots are of different moments: " + cause);
+        });
+        List<Manifest.Published> streams = new ArrayList<>();
+        for (String stream : cluster.config().publishedStreams()) {
+            Position last = requireNonNull(heads.get(wiring.senderOf(stream)))
+                    .output(stream)
+                    .last();
+            streams.add(
+                    new Manifest.Published(stream, copyMessages(stream, last), last, consumersOnceHeld(stream, last)));
+            files.add(Backup.messagesIn(folder, stream));
+        }
+        List<Manifest.Part> parts = new ArrayList<>();
+        for (Path file : files) {
+            DurableFiles.sync(file);
+            parts.add(Backup.measure(file));
+        }
+        DurableFiles.sync(folder);
+        return new Manifest(
+                cluster.config().id(), cluster.config().generation(), timeMs, wiring.groups(), streams, parts);
+    }
+
+    private Positions copySnapshot(String group, long index) throws IOException {
+        NodeClient node = requireNonNull(leaders.get(group));
+        if (!Await.until(SNAPSHOT, () -> node.status(CALL).snapshotIndex() >= index)) {
+            throw new KestrelException(
+                    group + " has not finished its snapshot after " + SNAPSHOT.toMinutes() + " minutes");
+        }
+        Path file = Backup.snapshotIn(folder, group);
+        try (OutputStream out = Files.newOutputStream(file)) {
+            long[] offset = {0};
+            DirectBuffer piece;
+            do {
+                piece = node.control(call -> new NodeMessage.ReadSnapshot(call, offset[0]), CALL);
+                write(piece, out);
+                offset[0] += piece.capacity();
+            } while (piece.capacity() > 0);
+        }
+        try (Disk.File copy = FileDisk.reading(file)) {
+            InputStream image = Transplant.imageIn(copy);
+            Positions head = Positions.ENVELOPE.read(image);
+            image.transferTo(OutputStream.nullOutputStream());
+            return head;
+        }
+    }
+
+    /** Returns where the copy starts. Whatever is trimmed meanwhile, every consumer has committed. */
+    private Position copyMessages(String stream, Position last) throws IOException {
+        NodeClient node = requireNonNull(leaders.get(wiring.senderOf(stream)));
+        for (long triedId = -1; ; ) {
+            Position trimmed = Positions.of(node.status(CALL)).output(stream).trimmed();
+            if (trimmed.id() == triedId) {
+                throw new KestrelException(stream + " cannot be read after ID " + triedId);
+            }
+            triedId = trimmed.id();
+            try (OutputStream out = Files.newOutputStream(Backup.messagesIn(folder, stream))) {
+                if (trimmed.id() >= last.id()) {
+                    return last;
+                }
+                node.read(stream, trimmed.id(), last.id(), CALL, block -> write(Backup.BLOCK.seal(block), out));
+                return trimmed;
+            } catch (RangeUnavailableException ignored) {
+                // A trim has overtaken the read, so there is less to copy.
+            }
+        }
+    }
+
+    /** Waits for the bus to hold all that the backup does, so that a restore knows a shorter bus to have lost data. */
+    private List<String> consumersOnceHeld(String stream, Position last) throws IOException {
+        return Await.value(
+                        CALL,
+                        () -> Optional.of(cluster.bus().call(new BusCall.Describe(stream), CALL))
+                                .filter(bus -> bus.tail().id() >= last.id()))
+                .orElseThrow(() -> new KestrelException("the bus does not hold " + stream + " through ID " + last.id()))
+                .consumers()
+                .stream()
+                .map(BusCall.Cursor::consumer)
+                .toList();
+    }
+
+    private static void write(DirectBuffer bytes, OutputStream out) {
+        try {
+            out.write(bytes.byteArray(), bytes.wrapAdjustment(), bytes.capacity());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

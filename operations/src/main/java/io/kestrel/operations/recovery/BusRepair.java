@@ -1,0 +1,127 @@
+package io.kestrel.operations.recovery;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.Setup;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.stream.Positions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Moves a bus that has fallen behind a sender's trim point up to that point. Every registered consumer had committed
+ * the messages in between, or they would not have been trimmed.
+ */
+public final class BusRepair {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Cluster cluster;
+    private final Maintenance maintenance;
+    private final Consumer<String> report;
+
+    public BusRepair(Cluster cluster, Consumer<String> report) {
+        this.cluster = cluster;
+        this.maintenance = new Maintenance(cluster, report);
+        this.report = report;
+    }
+
+    /** For a bus that has lost its consumers too. Call it first, so that no trim passes them. */
+    public void registerConsumersOf(Backup backup) {
+        backup.requireOf(cluster.config());
+        cluster.prepareBus();
+        for (Manifest.Published stream : backup.manifest().streams()) {
+            stream.consumers().forEach(name -> cluster.bus().call(new BusCall.Register(stream.name(), name), TIMEOUT));
+        }
+    }
+
+    /** Repairs every stream that it can, and then fails if any is left. */
+    public void run() throws IOException {
+        Setup.registerConsumers(cluster);
+        List<String> failures = new ArrayList<>();
+        for (String stream : cluster.config().publishedStreams()) {
+            try {
+                repair(stream);
+            } catch (KestrelException e) {
+                failures.add(stream + ": " + e.getMessage());
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new KestrelException(String.join("\n", failures));
+        }
+    }
+
+    private void repair(String stream) throws IOException {
+        NodeClient sender = cluster.node(maintenance
+                .leaderOf(new Wiring(cluster.config()).senderOf(stream))
+                .name());
+        // The trim is read first: on a sound bus the tail is then never below it.
+        Positions.Output own = Positions.of(sender.status(TIMEOUT)).output(stream);
+        BusCall.Cursors bus = cluster.bus().call(new BusCall.Describe(stream), TIMEOUT);
+        long producedId =
+                Positions.of(sender.status(TIMEOUT)).output(stream).last().id();
+        if (bus.tail().id() > producedId) {
+            throw new KestrelException("the bus is ahead: its sender lacks "
+                    + Wiring.range(producedId, bus.tail().id()) + ", and needs a restore");
+        }
+        if (bus.tail().id() < own.trimmed().id()) {
+            if (cluster.bus() instanceof KafkaBus kafka) {
+                skipOnKafka(kafka, sender, own);
+            } else {
+                skipOnBuiltIn(own, bus.consumers());
+            }
+            report.accept(stream + ": the bus has skipped "
+                    + Wiring.range(bus.tail().id(), own.trimmed().id()));
+        }
+        if (!Await.until(TIMEOUT, () -> stuck(stream).isEmpty())) {
+            throw new KestrelException("still stuck: " + stuck(stream));
+        }
+        report.accept(stream + " is flowing, and is kept for "
+                + bus.consumers().stream().map(BusCall.Cursor::consumer).toList());
+    }
+
+    private void skipOnBuiltIn(Positions.Output own, List<BusCall.Cursor> consumers) throws IOException {
+        String stream = own.stream();
+        cluster.node(maintenance.leaderOf(cluster.config().busOf(stream)).name())
+                .control(call -> new NodeMessage.Skip(call, stream, own.trimmed()), TIMEOUT);
+        // Nobody has consumed the jump of a restore. A cursor that stays before it gives its reader an explicit error.
+        boolean jump = Generations.isStart(own.trimmed().id());
+        for (BusCall.Cursor cursor : consumers) {
+            if (!jump || Setup.consumers(cluster.config()).contains(new BusCall.Register(stream, cursor.consumer()))) {
+                cluster.bus()
+                        .call(
+                                new BusCall.Commit(
+                                        stream, cursor.consumer(), own.trimmed().id()),
+                                TIMEOUT);
+            }
+        }
+    }
+
+    /** A topic's tail is its last record, so it moves only with a message. */
+    private static void skipOnKafka(KafkaBus kafka, NodeClient sender, Positions.Output own) {
+        long trimmedId = own.trimmed().id();
+        if (own.last().id() == trimmedId) {
+            throw new KestrelException(
+                    "Kafka can skip only to a message; run this again once there is one after ID " + trimmedId);
+        }
+        List<Block> first = new ArrayList<>();
+        sender.read(own.stream(), trimmedId, trimmedId + 1, TIMEOUT, block -> first.add(block.copy()));
+        kafka.resumeAt(own.stream(), first.get(0), TIMEOUT);
+    }
+
+    private String stuck(String stream) throws IOException {
+        return cluster.status().stream(stream)
+                .map(ClusterStatus.StreamState::stuck)
+                .orElse("its group does not answer");
+    }
+}

@@ -1,0 +1,37 @@
+package io.kestrel.operations.recovery;
+
+import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Envelope;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A small file that holds one checksummed record. */
+final class RecordFile {
+    private static final int MAX_BYTES = 16 << 20;
+
+    private RecordFile() {}
+
+    static <T> void write(Path file, Class<T> type, T value) throws IOException {
+        DurableFiles.write(file, Writer.copyOf(new Envelope<>(type).seal(value)).byteArray());
+    }
+
+    static <T> T read(Path file, Class<T> type) throws IOException {
+        try {
+            T value = Files.size(file) > MAX_BYTES
+                    ? null
+                    : new Envelope<>(type).open(new UnsafeBuffer(Files.readAllBytes(file)), 0);
+            if (value == null) {
+                throw new IllegalArgumentException(file + " is damaged");
+            }
+            return value;
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException(
+                    file + " is not a " + type.getSimpleName().toLowerCase(Locale.ROOT), e);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.kestrel.protocol;
+
+/**
+ * Each restore starts a generation, which has its own range of numbers. Where nothing can prove how far a counter had
+ * got before the restore, it moves to the new range.
+ */
+public final class Generations {
+    /** Order management keeps a sequence in 56 bits. */
+    public static final int LAST = 256;
+
+    /** Nearly three years of three million orders a second. */
+    private static final long SPAN = 1L << 48;
+
+    private Generations() {}
+
+    /** The generation's numbers follow this one. */
+    public static long start(long generation) {
+        return (generation - 1) * SPAN;
+    }
+
+    public static boolean isStart(long number) {
+        return number > 0 && number % SPAN == 0;
+    }
+
+    /** The same place in a later generation's range. */
+    public static long carry(long number, long generation) {
+        return start(generation) + number % SPAN;
+    }
+}

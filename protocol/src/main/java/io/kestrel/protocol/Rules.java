@@ -1,0 +1,18 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Identity;
+
+/**
+ * The versions of a state machine's rules.
+ *
+ * @param known the newest that one node's release can apply
+ * @param started the one in force at the entry that the node has applied
+ */
+public record Rules(int known, int started) {
+    public static final Codec<Rules> CODEC = Codec.of(Rules.class);
+
+    /** A matching group's one command: this version applies to all later entries. Answered with {@link Rules}. */
+    public record Start(Identity by, int version) {
+        public static final Codec<Start> CODEC = Codec.of(Start.class);
+    }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Scratchpad;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+
+/** Takes a snapshot out of one data folder, and founds a member of a new group on it in another. */
+public final class Transplant {
+    /** Without this file, a folder belongs to no member that may vote. */
+    public static final String MEMBERSHIP_FILE = Ballot.FILE;
+
+    private Transplant() {}
+
+    /** Changes an image on its way into the new folder. */
+    @FunctionalInterface
+    public interface Edit {
+        InputStream apply(InputStream image) throws IOException;
+    }
+
+    /** The file stays readable after a newer snapshot has taken its name. */
+    public static Optional<Disk.File> openSnapshot(Disk dataFolder) throws IOException {
+        try {
+            return Optional.of(dataFolder.open(SnapshotFile.VALID));
+        } catch (NoSuchFileException none) {
+            return Optional.empty();
+        }
+    }
+
+    /** The state machine's image in a snapshot file. Reading it throws where the file is damaged. */
+    public static InputStream imageIn(Disk.File snapshot) throws IOException {
+        return SnapshotFile.open(snapshot).image();
+    }
+
+    /** Whether a folder already holds this very member. */
+    public static boolean isFounded(Settings settings, Disk dataFolder) throws IOException {
+        Ballot ballot = Ballot.read(dataFolder);
+        return ballot != null && ballot.owner().equals(settings.nodeStamp());
+    }
+
+    /**
+     * Makes an empty folder a founding member whose state is the snapshot's. Its members are those of the settings. The
+     * ballot comes last, so an interrupted call leaves no voter.
+     */
+    public static void found(Settings settings, Disk dataFolder, Scratchpad pad, Disk.File snapshot, Edit edit)
+            throws IOException {
+        SnapshotFile.Opened source = SnapshotFile.open(snapshot);
+        Snapshot old = source.head();
+        Snapshot head = new Snapshot(settings.groupStamp(), old.id(), old.index(), old.term(), old.timeMs(), List.of());
+        InputStream image = edit.apply(source.image());
+        SnapshotFile.Framer framer = new SnapshotFile.Framer(SnapshotFile.CHUNK_BYTES);
+        try (Disk.File file = dataFolder.create(SnapshotFile.PARTIAL)) {
+            ByteBuffer first = framer.begin();
+            SnapshotFile.headOf(head).writeTo(first);
+            file.write(0, framer.end(first.position()));
+            byte[] chunk;
+            do {
+                chunk = image.readNBytes(SnapshotFile.CHUNK_BYTES);
+                framer.begin().put(chunk);
+                file.write(file.size(), framer.end(chunk.length));
+            } while (chunk.length > 0);
+            file.sync();
+        }
+        dataFolder.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
+        dataFolder.syncFolder();
+        new Witness(pad).clear();
+        StoreLoader.format(settings, dataFolder, pad);
+    }
+}

@@ -1,0 +1,46 @@
+package io.kestrel.stream;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.replication.Envelope;
+import java.util.List;
+
+/**
+ * The head of every image: where a group's streams stood, and which keys it refused.
+ *
+ * @param startsGeneration 0, except in the image that a restore has written
+ */
+public record Positions(
+        List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
+    public static final Envelope<Positions> ENVELOPE = new Envelope<>(Positions.class);
+
+    /** The buffer holds the messages after {@code trimmed}, through {@code last}. */
+    public record Output(String stream, Position trimmed, Position last) {}
+
+    /** What a running node says of its streams. */
+    public static Positions of(NodeStatus status) {
+        return new Positions(
+                status.inputs(),
+                status.outputs().stream()
+                        .map(output -> new Output(output.name(), output.trimmed(), output.last()))
+                        .toList(),
+                List.of(),
+                0);
+    }
+
+    public Position received(String stream) {
+        return inputs.stream()
+                .filter(input -> input.name().equals(stream))
+                .map(NodeStatus.Input::tail)
+                .findFirst()
+                .orElse(Position.START);
+    }
+
+    public Output output(String stream) {
+        return outputs.stream()
+                .filter(output -> output.stream.equals(stream))
+                .findFirst()
+                .orElse(new Output(stream, Position.START, Position.START));
+    }
+}
