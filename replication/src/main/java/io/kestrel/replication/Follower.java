@@ -71,6 +71,14 @@ final class Follower implements Role {
         }
     }
 
+    @Override
+    public void onStall(long nowNs) {
+        // Only once, so that a loop that is always slow still notices a lost leader.
+        if (link != null) {
+            defer(nowNs);
+        }
+    }
+
     void onClose(Link closed) {
         if (closed.equals(link)) {
             link = null;

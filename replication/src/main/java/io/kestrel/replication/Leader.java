@@ -40,6 +40,8 @@ final class Leader implements Role {
     private @Nullable Progress successor;
     private long handoverEndNs;
     private boolean sending;
+    private boolean excusable;
+    private long excusedUntilNs;
 
     /** {@code unanimous} holds the voters if the election needed them all, and is otherwise empty. */
     Leader(Replica replica, Map<String, PeerMessage.Standing> unanimous) {
@@ -48,6 +50,7 @@ final class Leader implements Role {
         this.startNs = replica.platform.nanoTime();
         this.startMs = Math.max(replica.applier.lastTimeMs(), replica.platform.epochMillis());
         this.nextHeartbeatNs = startNs;
+        this.excusedUntilNs = startNs;
         this.firstIndex = appendMembers(replica.membership.current());
         unanimous.forEach((name, voter) -> {
             Progress follower = followers.get(name);
@@ -79,7 +82,9 @@ final class Leader implements Role {
     @Override
     public void poll(long nowNs) {
         long timeoutNs = replica.settings.electionTimeoutNs();
-        if (!hasMajority(follower -> follower.counts() && nowNs - follower.heardNs < 3 * timeoutNs)) {
+        if (hasMajority(follower -> follower.counts() && nowNs - follower.heardNs < 3 * timeoutNs)) {
+            excusable = true;
+        } else if (nowNs - excusedUntilNs >= 0) {
             replica.stepDown("it cannot hear a majority of admitted members");
             return;
         }
@@ -106,6 +111,14 @@ final class Leader implements Role {
             followers.values().forEach(follower -> follower.sendHeartbeat(round));
         }
         handOver(nowNs);
+    }
+
+    @Override
+    public void onStall(long nowNs) {
+        if (excusable) {
+            excusable = false;
+            excusedUntilNs = nowNs + replica.settings.electionTimeoutNs() / 4;
+        }
     }
 
     /** Runs the confirmations whose round a majority has answered. */

@@ -39,6 +39,7 @@ public final class Replica {
     private final ReplicaMetrics metrics = new ReplicaMetrics();
     private final Map<Link, String> callers = new HashMap<>();
     private Role role;
+    private long lastCycleNs;
     private int leaderlessTerms;
     private boolean forced;
     private boolean stopping;
@@ -66,6 +67,7 @@ public final class Replica {
         installer = new Installer(this);
         applier = new Applier(this, machine);
         voter = new Voter(this);
+        lastCycleNs = platform.nanoTime();
         role = new Follower(this, electionWaitNs());
     }
 
@@ -80,6 +82,10 @@ public final class Replica {
             stopDiverged();
             return false;
         }
+        if (nowNs - lastCycleNs > 3 * settings.heartbeatNs()) {
+            role.onStall(nowNs);
+        }
+        lastCycleNs = nowNs;
         peers.poll(nowNs);
         if (role instanceof Leader leader) {
             leader.commit(nowNs);

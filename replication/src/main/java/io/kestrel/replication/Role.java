@@ -3,4 +3,7 @@ package io.kestrel.replication;
 /** What a replica is doing in its current term. Each role holds only its own data. */
 sealed interface Role permits Follower, Candidate, Leader {
     void poll(long nowNs);
+
+    /** This process has not run for a while. Its peers may have been held up by the same cause, so they get time to speak. */
+    default void onStall(long nowNs) {}
 }

@@ -53,7 +53,7 @@ final class Players implements AutoCloseable {
                 ? options.threads()
                 : Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, Host.local().cores() / CORES_PER_LANE);
         int lanes = inOrder ? 1 : (int) Math.max(1, Math.min(wanted, accounts.length));
-        laneCount = Math.max(1, Math.round((float) lanes / processCount)) * processCount;
+        laneCount = ((lanes - 1) / processCount + 1) * processCount;
         scoreboardFile.toFile().deleteOnExit();
         scoreboard = new Scoreboard(scoreboardFile, laneCount);
     }
