@@ -117,7 +117,6 @@ final class NodeCommand extends ClusterCommand {
     /** It takes a few seconds of one core, which is not worth it where nodes share cores. */
     private void rehearseFailover(ClusterConfig config, EventLoop loop) {
         if (Host.local().cores() >= 2 * config.nodesBeside(config.node(name))) {
-            loop.execute(() -> loop.spin(1_000_000));
             long startNs = loop.nanoTime();
             Threads.start("rehearsal", () -> {
                 Rehearsal.run();

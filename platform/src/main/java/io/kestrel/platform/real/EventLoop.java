@@ -46,8 +46,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private volatile boolean running = true;
     private long paceNs;
-    private long spinNs;
-    private long lastWaitNs;
     private long nextTurnNs = System.nanoTime();
     private volatile boolean failed;
 
@@ -143,11 +141,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
      */
     public void pace(long intervalNs) {
         paceNs = intervalNs;
-    }
-
-    /** Makes a busy loop poll this long before it sleeps, which saves a wake-up on each hop. Called on the loop. */
-    public void spin(long limitNs) {
-        spinNs = limitNs;
     }
 
     /** Waits until the loop has been closed or has failed. */
@@ -253,11 +246,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy && nextTurnNs - polledNs > 0) {
             LockSupport.parkNanos(nextTurnNs - polledNs);
         }
-        if (busy || !spunForWork(polledNs)) {
-            io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
-        }
+        io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
         long nowNs = nanoTime();
-        lastWaitNs = nowNs - polledNs;
         nextTurnNs = nowNs + paceNs;
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
@@ -272,17 +262,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             workLeft |= network.flush(!running);
         }
         return workLeft;
-    }
-
-    /** Spins only while work keeps coming that soon, so an idle loop sleeps. */
-    private boolean spunForWork(long startNs) {
-        while (lastWaitNs < spinNs && nanoTime() - startNs < spinNs) {
-            if (io.run(DO_NOT_BLOCK, TASK_SLICE_NS) > 0) {
-                return true;
-            }
-            Thread.onSpinWait();
-        }
-        return false;
     }
 
     private void release() {
