@@ -65,7 +65,7 @@ final class DrillCommand implements Callable<Integer> {
             Catalogue.ALL.forEach(DrillCommand::describe);
             return 0;
         }
-        Settings settings = new Settings(replicas, rate, scale, !untimed, port, parent, Host.local());
+        Settings settings = new Settings(replicas, rate, scale, !untimed, port, parent, Host.local(), List.of());
         List<String> verdicts = new ArrayList<>();
         for (Exercise exercise : chosen()) {
             for (String each : targetsOf(exercise)) {

@@ -31,7 +31,7 @@ public record Exercise(String name, String summary, List<String> targets, Need n
         int port = settings.port() > 0 ? settings.port() : ScratchCluster.freePorts();
         try (ScratchCluster scratch =
                         new ScratchCluster(settings.parent(), plan.toLayout().port(port));
-                Rig rig = new Rig(scratch.cluster(), plan.relayed, evidence)) {
+                Rig rig = new Rig(scratch.cluster(), plan, evidence)) {
             chosen.equip(rig);
             Waiting.forResult(scratch.inBackground("start", () -> rig.start(rig.everyNode())));
             Trial.Findings findings = new Trial(scratch, tape, log)

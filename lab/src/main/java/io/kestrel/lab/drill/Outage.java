@@ -88,9 +88,14 @@ final class Outage implements Drill {
     public void judge(Rig rig, Trial.Findings findings) {
         if (isToBus()) {
             Waits waits = Waits.of(findings.record(), Stage.ANSWER, awayUs, backUs);
+            long[] answered = {0};
+            findings.record()
+                    .forEach(
+                            Stage.ANSWER,
+                            (stream, dueUs, seenUs) -> answered[0] += seenUs >= awayUs && seenUs < backUs ? 1 : 0);
             rig.evidence.add(
-                    "%,d requests a second were accepted during the outage",
-                    waits.count() * 1_000_000 / (backUs - awayUs));
+                    "during the outage %,d requests a second fell due, and %,d were accepted",
+                    waits.count() * 1_000_000 / (backUs - awayUs), answered[0] * 1_000_000 / (backUs - awayUs));
             rig.evidence.within("their answers' p99", waits.p99Us(), Duration.ofSeconds(1));
         }
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * Carries all traffic to replicas, and holds back what one sends to another. Held bytes arrive late, as they do when
@@ -56,13 +57,14 @@ final class Relay implements Closeable {
     }
 
     /** Starting checks that the node's port is free, so the relay leaves it for that moment. */
-    void start(NodeProcess process, Map<String, String> environment) throws IOException {
+    void start(NodeProcess process, List<String> flags, Map<String, String> environment) throws IOException {
         NodeConfig node = process.node();
         ServerSocket door = outerDoors.remove(node.name());
         if (door != null) {
             close(door);
         }
-        process.start(List.of("-Djdk.net.hosts.file=" + hostsFile(node)), environment);
+        Stream<String> resolver = Stream.of("-Djdk.net.hosts.file=" + hostsFile(node));
+        process.start(Stream.concat(flags.stream(), resolver).toList(), environment);
         outerDoors.put(node.name(), listen(OUTSIDE, InetAddress.getByName(HOST), node));
     }
 

@@ -29,16 +29,18 @@ final class Rig implements Closeable {
     final Lookout look;
     final Evidence evidence;
 
+    private final List<String> nodeFlags;
     private final @Nullable Relay relay;
     private final List<Volume> volumes = new ArrayList<>();
     private final Map<String, Map<String, String>> environments = new HashMap<>();
     private @Nullable Scene scene;
 
-    Rig(Cluster cluster, boolean relayed, Evidence evidence) throws IOException {
+    Rig(Cluster cluster, Plan plan, Evidence evidence) throws IOException {
+        this.nodeFlags = plan.settings.nodeFlags();
         this.cluster = cluster;
         this.look = new Lookout(cluster);
         this.evidence = evidence;
-        this.relay = relayed ? new Relay(cluster.config(), folder()) : null;
+        this.relay = plan.relayed ? new Relay(cluster.config(), folder()) : null;
     }
 
     void enter(Scene started) {
@@ -81,9 +83,9 @@ final class Rig implements Closeable {
         NodeProcess process = cluster.process(node);
         Map<String, String> environment = environments.getOrDefault(node, Map.of());
         if (relay != null && process.node().isReplica()) {
-            relay.start(process, environment);
+            relay.start(process, nodeFlags, environment);
         } else {
-            process.start(List.of(), environment);
+            process.start(nodeFlags, environment);
         }
     }
 

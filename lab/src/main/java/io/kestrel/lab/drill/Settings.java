@@ -2,6 +2,7 @@ package io.kestrel.lab.drill;
 
 import io.kestrel.operations.Host;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * What the user chooses for a drill.
@@ -10,8 +11,10 @@ import java.nio.file.Path;
  * @param scale multiplies the drill's sizes and durations
  * @param timed whether a missed time limit fails the drill
  * @param port the first port, or 0 for any that are free
+ * @param nodeFlags more flags for the nodes' JVMs
  */
-public record Settings(int replicas, int rate, double scale, boolean timed, int port, Path parent, Host host) {
+public record Settings(
+        int replicas, int rate, double scale, boolean timed, int port, Path parent, Host host, List<String> nodeFlags) {
     private static final int FULL_CORES = 24;
 
     public Settings {

@@ -1,0 +1,53 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.lab.drill.Catalogue;
+import io.kestrel.lab.drill.Exercise;
+import io.kestrel.lab.drill.Settings;
+import io.kestrel.operations.Host;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Small sizes of the main drills, on real processes. A drill throws unless it reaches its situation and the record is right. */
+class DrillTest {
+    /** Gives the timeouts of a small machine on any machine, because other tests run beside these. */
+    private static final Host SMALL = new Host(2, 8L << 30);
+
+    /** Nodes that live for seconds would spend most of two cores in the optimising compiler. */
+    private static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1");
+
+    @TempDir
+    Path parent;
+
+    @TestFactory
+    Stream<DynamicTest> promisesHold() {
+        return Stream.of(
+                drill("refill-from-peer", "results-1", "blocks from its peers"),
+                drill("woken-leader", "results-1", "having restarted, bus-1 refused"),
+                drill("stalled-consumer", "results-1", "not available (trimmed)"),
+                drill("power-cut", "cluster", "with one old disk"));
+    }
+
+    @Test
+    void badChoicesAreRefusedBeforeAnythingStarts() {
+        assertThat(Run.kestrel(List.of("drill")).lines()).hasSize(2 * Catalogue.ALL.size());
+        Run.kestrel(List.of("drill", "flod")).failedWith(2, "there is no drill flod");
+        Run.kestrel(List.of("drill", "sweep", "--on", "ledger")).failedWith(2, "--on ledger is not a target of sweep");
+        Run.kestrel(List.of("drill", "sweep", "--replicas", "1")).failedWith(2, "--replicas must be 3 or 5");
+    }
+
+    private DynamicTest drill(String name, String target, String evidence) {
+        Exercise exercise = Catalogue.named(name);
+        Settings settings = new Settings(3, 2_000, 0.05, false, 0, parent, SMALL, QUICK_START);
+        return DynamicTest.dynamicTest(name, () -> {
+            assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
+            assertThat(parent).isEmptyDirectory();
+        });
+    }
+}
