@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 /** Mistakes in production source, each a text substitution. A space in the original stands for any white space. */
 enum PlantedBug {
-    NO_FENCE("stream/Inlet", "return refusal;", "return null;"),
+    NO_FENCE("stream/Inlet", "? 1 : 0; return refusal;", "? 1 : 0; return null;"),
     TAIL_READ_BEFORE_THE_FENCE(
             "node/Requests",
             "if (screen(session, stream, attempt, fence.epoch())) {",
