@@ -55,6 +55,7 @@ None lost or changed a message. Each stopped a process, stopped progress or stre
 | A restarted leader forgot trims made after its snapshot and took those segments for lost. Followers that fetched the snapshot waited for them, and the trims could not commit without those followers | 9 stalls in 2,000 | ac7df83 | `StreamTest.aTrimAfterTheSnapshot…` |
 | A newly added member counted as just heard from, which prolonged a cut-off leader's lead | 1 in 5,000 | 2f55c13 | `FailoverTest.addingAMember…` |
 | A follower's own link carries only digests, so one that died in silence was never redialled, and a new leader was never confirmed | 1 stall in 5,000 | d0b9942 | `FailoverTest.aNewLeaderGets…` |
+| Cutting the log dropped unwritten entries that a later segment's header named, so after a mere crash a node reported damage. With two real losses beside it, a group of five waited for the operator | 1 stall in about 33,000; any false report of loss now fails a seed | 0fcd5b4 | `StoreTest.aCutThrough…` |
 
 For the forgotten trim, keeping segments until a snapshot covers their trim would have tied disk use to the snapshot
 interval. An empty file named for the trim point costs one folder sync, and only when a snapshot's segments go.
