@@ -135,7 +135,9 @@ public final class BookFeed {
 
     private void review(long nowNs) {
         if (nowNs - ledNs > LEADERLESS_NS) {
-            endAll("no leader of matching-" + group + " is in sight (" + subscription.describe() + ")");
+            // The cause reaches traders, who have no business with the nodes' addresses.
+            platform.log("ending market data: " + subscription.describe());
+            endAll("no leader of matching-" + group + " is in sight");
         } else if (books.values().stream().mapToLong(one -> one.book.size()).sum() > MAX_LEVELS) {
             end(
                     Collections.max(books.values(), Comparator.comparingInt(one -> one.book.size())),
