@@ -1,0 +1,309 @@
+"""Checks a record against each promise. A check returns its evidence, or raises Breach. No evidence is a breach too."""
+
+from bisect import bisect_left
+from collections import Counter
+from functools import cached_property
+from itertools import accumulate, zip_longest
+
+from matcher import Matcher
+from record import RESULTS, TRADES, Answer, Execution, Misnumbered
+from trader import INSTRUMENTS, RESEND_WINDOW, UNAFFORDABLE
+
+RESUME_S = 5
+TRIM_S = 15
+
+
+class Breach(Exception):
+    pass
+
+
+def require(condition, complaint, *evidence):
+    if not condition:
+        raise Breach(complaint + "".join(f"\n          {str(item)[:400]}" for item in evidence))
+
+
+def require_same(what, seen, expected):
+    if seen != expected:
+        place, pair = next((place, pair) for place, pair in enumerate(zip_longest(seen, expected), 1)
+                           if pair[0] != pair[1])
+        require(False, f"{what}: item {place} differs", f"seen     {pair[0]}", f"expected {pair[1]}")
+
+
+def numbered(reports, kind=object):
+    return [report for report in reports if report.number and isinstance(report.body, kind)]
+
+
+class Checks:
+    def __init__(self, record):
+        self.record = record
+
+    @cached_property
+    def answers(self):
+        return {(account, report.body.request): report for account, trading in self.record.accounts.items()
+                for report in numbered(trading.reports, Answer)}
+
+    @cached_property
+    def accepted(self):
+        """(sequence, request), in the order of matching."""
+        return sorted((report.body.sequence, self.record.accounts[account].requests[number - 1])
+                      for (account, number), report in self.answers.items() if report.body.outcome == "accepted")
+
+    @cached_property
+    def matcher(self):
+        return self._replay(self.accepted)
+
+    @cached_property
+    def all_reads(self):
+        record = self.record
+        return record.reads + [read for holder in record.checkpoints + record.trims for read in holder.reads]
+
+    def majority_first(self):
+        """1  Accepted only after a majority has committed it"""
+        windows = [window for window in self.record.cut_off + self.record.forgetful if window.group != "bus-1"]
+        held = 0
+        for window in windows:
+            for account, number in self._created_in(window):
+                report = self.answers.get((account, number))
+                held += 1
+                require(not report or report.at > window.end
+                        or window.group == "matching-1" and report.body.outcome != "accepted",
+                        f"{window.group} had no majority, yet a new request was answered", window, report)
+        require(held, "no request was made while a majority was away")
+        return f"{held:,} requests made in {len(windows)} spells without a majority; none accepted meanwhile"
+
+    def results_reach_the_bus(self):
+        """1  Every accepted order's results reach the bus"""
+        for stream, expected in self.matcher.rows.items():
+            copies = {"Kafka": self.record.kafka[stream]} if self.record.kafka else {}
+            for read in (read for point in self.record.checkpoints for read in point.reads):
+                if read.stream == stream and read.node.startswith("bus-"):
+                    copies.setdefault(read.node, []).extend(read.rows)
+            require(copies and expected, f"nothing of {stream} was read from the bus")
+            for holder, rows in copies.items():
+                require_same(f"{stream} on {holder}", rows, expected)
+        return (f"{len(self.accepted):,} accepted requests give {len(self.matcher.rows[RESULTS]):,} results; "
+                f"exactly these are on {', '.join(copies)}")
+
+    def one_content_an_id(self):
+        """2  IDs are consecutive, with one content each on every node and at every time"""
+        require(not self.record.tail_exits, "tail did not follow the failovers", *self.record.tail_exits)
+        for stream, expected in self.matcher.rows.items():
+            require_same(f"tail of {stream}", [row for _, row in self.record.tails[stream]], expected)
+        for read in (read for point in self.record.checkpoints for read in point.reads):
+            require(read.code == 0, "a caught-up node did not serve an untrimmed range", read)
+        served = [read for read in self.all_reads if read.code == 0]
+        for read in served:
+            require_same(f"{read.stream} on {read.node} from {read.first}", read.rows,
+                         self.matcher.rows[read.stream][read.first - 1:read.last])
+        return (f"two tails, and {sum(len(read.rows) for read in served):,} rows in {len(served)} reads "
+                f"of {len({read.node for read in served})} nodes")
+
+    def output_resumes(self):
+        """3  Output resumes within 5 s of an election"""
+        record = self.record
+        newest = list(accumulate(map(self._created, self.matcher.causes[TRADES]), max))
+        times, posted = zip(*record.ledger_progress)
+        waits = []
+        for elected, node, term in record.elections:
+            place = bisect_left(posted, bisect_left(newest, elected) + 1)
+            resumed = times[place] if place < len(times) else float("inf")
+            if any(pause.start < resumed and elected < pause.end for pause in record.pauses
+                   if place < len(times) or pause.start < elected + RESUME_S):
+                continue
+            # Output needs a leader in every group, so the clock runs from the last election before it.
+            if not any(elected < later < resumed for later, _, _ in record.elections):
+                waits.append((resumed - elected, node, term))
+        require(waits, "no election was timed")
+        worst, node, term = max(waits)
+        require(worst <= RESUME_S, f"a new trade reached the ledger {worst:.2f} s after {node} won term {term}")
+        return (f"{len(waits)} recoveries ({len(record.elections)} elections), until a later order's trade is in the "
+                f"ledger: median {sorted(waits)[len(waits) // 2][0]:.2f} s, worst {worst:.2f} s")
+
+    def cut_off_cannot_publish(self):
+        """4  A node without a majority cannot publish"""
+        record = self.record
+        for window in record.cut_off:
+            for stream, causes in self.matcher.causes.items():
+                seen = [(at, 1 + place) for place, (at, _) in enumerate(record.tails[stream])]
+                if window.group == "bus-1":  # Tails follow the producers, which go on.
+                    seen = record.ledger_progress if stream == TRADES else []
+                for at, message_id in seen:
+                    require(at > window.end or self._created(causes[message_id - 1]) < window.start,
+                            f"{stream} {message_id} came out while its group had no majority", window)
+            roles = self._roles(window._replace(start=window.start + 0.5), window.nodes)
+            require(roles and "leader" not in roles, "a leader without followers did not step down", window, roles)
+        terms = Counter((node.rsplit("-", 1)[0], term) for _, node, term in record.elections)
+        require(record.cut_off and max(terms.values()) == 1, "a term was won twice", terms.most_common(1))
+        return (f"{len(record.cut_off)} cut-off leaders stepped down, with no new output; "
+                f"one winner in each of {len(terms)} terms")
+
+    def whole_ranges(self):
+        """5  A trimmed range is an explicit error, never partial data"""
+        for read in self.all_reads:
+            require(len(read.rows) == (0 if read.code else read.last - read.first + 1), "a partial read", read)
+        trimmed = [read for trim in self.record.trims for read in trim.reads]
+        require(trimmed, "no trimmed range was read")
+        for read in trimmed:
+            require(read.code == 3 and "trimmed" in read.error and "held" in read.error,
+                    "a partly trimmed range was not refused as trimmed", read._replace(rows=len(read.rows)))
+        return (f"{len(trimmed)} reads across the trim point refused with exit 3; "
+                f"all {len(self.all_reads)} reads whole or empty")
+
+    def trim_follows_consumers(self):
+        """5  The trim waits for a named consumer, and follows it within 15 s"""
+        trim = self.record.trims[0]
+        limits = {read.stream: read.last for read in self.record.checkpoints[0].reads}
+        for _, ended, status in self.record.statuses:
+            for stream in (stream for stream in status["streams"] if stream["name"] in limits):
+                held = ended < self.record.checkpoints[0].reads[0].started
+                require(stream["trimmed_id"] <= (0 if held else limits[stream["name"]]),
+                        "the trim passed the audit's consumer", stream)
+        require(trim.seen - trim.retired <= TRIM_S, f"the trim took {trim.seen - trim.retired:.1f} s")
+        return (f"held in {len(self.record.statuses)} statuses; "
+                f"done {trim.seen - trim.retired:.1f} s after the consumer was retired")
+
+    def recovering_is_silent(self):
+        """6  A node that may have forgotten neither votes nor answers"""
+        record, sightings, refusals = self.record, 0, 0
+        for window in record.forgetful:
+            roles = self._roles(window, window.nodes)
+            require("recovering" in roles and set(roles) <= {"recovering", "down", "unreachable"},
+                    "a node with an unproven disk took part", window, roles)
+            sightings += roles["recovering"]
+            won = [election for election in record.elections
+                   if window.start < election[0] < window.end and election[1].startswith(window.group)]
+            require(not won, "a majority that may lack commits elected a leader", window, won)
+            for read in record.reads:
+                if read.node in window.nodes and window.start < read.started and read.ended < window.end:
+                    require(read.code, "a recovering node served a read", read)
+                    refusals += 1
+            for trading in record.accounts.values() if window.group == "oms-1" else ():
+                require(not any(window.start < logon[0] and logon[1] < window.end for logon in trading.logons),
+                        "a group without an admitted majority took a logon", window)
+        require(refusals, "no recovering node was asked anything")
+        return (f"{len(record.forgetful)} doubtful majorities elected nobody; seen recovering {sightings} times; "
+                f"{refusals} reads refused")
+
+    def one_answer(self):
+        """7  One answer a request, and the right one"""
+        for account, trading in self.record.accounts.items():
+            require(not trading.errors, f"account {account} was thrown out", *trading.errors)
+            require_same(f"requests answered for account {account}",
+                         sorted(report.body.request for report in numbered(trading.reports, Answer)),
+                         [request.number for request in trading.requests])
+            for request in trading.requests:
+                answer = self.answers[account, request.number].body
+                require(answer.outcome in self._outcomes(request), "a wrong answer", request, answer)
+            order = [request.number for _, request in self.accepted if request.account == account]
+            require_same(f"order of matching for account {account}", order, sorted(order))
+            for _, _, last_request, answered in trading.logons:
+                require(last_request >= answered, f"a logon of account {account} forgot request {answered}")
+        require(len({sequence for sequence, _ in self.accepted}) == len(self.accepted), "a sequence was given twice")
+        return f"{len(self.answers):,} requests, {len(self.answers) - len(self.accepted):,} of them refused"
+
+    def same_answer_on_resend(self):
+        """7  A resend gets the original answer, and a wrong number its own error"""
+        counts = Counter()
+        for account, trading in self.record.accounts.items():
+            last = len(trading.requests)
+            require_same(f"closing resends of account {account}", sorted(reply.body for reply in trading.last_resends),
+                         [self.answers[account, number].body for number in range(last - RESEND_WINDOW + 1, last + 1)])
+            for _, _, _, body in (report for report in trading.reports + trading.last_resends if not report.number):
+                if isinstance(body, Misnumbered):
+                    sent = {how for how in ("same", "altered", "ahead") if (body.request, how) in trading.repeats}
+                    age = body.last_request - body.request
+                    require({"too_old": sent and age >= RESEND_WINDOW,
+                             "other_content": "altered" in sent and 0 <= age < RESEND_WINDOW,
+                             "skips_ahead": "ahead" in sent}.get(body.outcome),
+                            f"account {account} got an error that it did not earn", body)
+                    counts[body.outcome] += 1
+                else:
+                    require(body == self.answers[account, body.request].body,
+                            f"account {account} got another answer to a resend", body)
+                    counts["resent"] += 1
+        require(len(counts) == 4, "not every kind of reply was seen", counts)
+        return ", ".join(f"{count:,} {reply}" for reply, count in sorted(counts.items()))
+
+    def reports_once(self):
+        """7  Each report arrives once and in order, across reconnects"""
+        total = 0
+        for account, trading in self.record.accounts.items():
+            reports = numbered(trading.reports)
+            total += len(reports)
+            require_same(f"report numbers of account {account}", [report[1:3] for report in reports],
+                         [(account, number + 1) for number in range(len(reports))])
+            executions = numbered(reports, Execution)
+            require_same(f"executions of account {account}", [report.body for report in executions],
+                         self.matcher.executions[account])
+            for report in executions:
+                require(self.answers[account, max(report.body.request, report.body.cause)].number < report.number,
+                        "an execution came before its answer", report)
+            require_same(f"reports of account {account}, read again", [report[1:] for report in trading.replayed],
+                         [report[1:] for report in reports])
+        logons = sum(len(trading.logons) for trading in self.record.accounts.values())
+        return f"{total:,} reports over {logons} logons, and the same again from report 1"
+
+    def logon_fences(self):
+        """7  A new logon fences the older connection"""
+        for account, trading in self.record.accounts.items():
+            require(trading.ousted[1] == len(trading.requests),
+                    f"an ousted client of account {account} still traded", trading.ousted)
+        causes = Counter(trading.ousted[0] for trading in self.record.accounts.values())
+        return f"{causes.total()} ousted clients' requests did nothing; they were told {dict(causes)}"
+
+    def trades_posted_once(self):
+        """7  Each fill is one trade, posted once in the ledger"""
+        require_same("the ledger", [",".join(map(str, row)) for row in self.record.ledger], self.matcher.rows[TRADES])
+        posted = [highest for _, highest in self.record.ledger_progress]
+        require_same("the ledger's progress", posted, sorted(posted))
+        return f"{len(self.record.ledger):,} fills, trades and rows"
+
+    def funds_exact(self):
+        """7  Funds are frozen exactly while an order needs them"""
+        require(not self.matcher.unfunded, "an order was accepted without funds", *self.matcher.unfunded[:3])
+        for point in self.record.checkpoints:
+            matcher = self._replay(entry for entry in self.accepted
+                                   if entry[1].number <= point.numbers[entry[1].account])
+            require_same("balances", point.balances, matcher.balances())
+        return (f"{len(self.record.deposits)} holdings at {len(self.record.checkpoints)} checkpoints, "
+                f"with {sum(map(len, self.matcher.resting.values()))} orders open at the last; none ever overdrawn")
+
+    def verify_agrees(self):
+        """-  kestrel verify agrees"""
+        require(self.record.verify[0] == 0, "verify failed", *self.record.verify[1].splitlines())
+        return "exit 0"
+
+    def _replay(self, accepted):
+        matcher = Matcher(self.record.deposits)
+        for sequence, request in accepted:
+            matcher.apply(sequence, request)
+        return matcher
+
+    def _outcomes(self, request):
+        if request.instrument > INSTRUMENTS:
+            return {"unknown_instrument"}
+        if request.action not in ("new", "replace"):
+            return {"accepted"}
+        if not request.price or not request.quantity:
+            return {"invalid_quantity" if request.price else "invalid_price"}
+        if request.quantity == UNAFFORDABLE:
+            return {"insufficient_funds"}
+        return {"accepted", "insufficient_funds"} if request.account in self.record.poor else {"accepted"}
+
+    def _created(self, request):
+        return self.record.accounts[request.account].created[request.number - 1]
+
+    def _created_in(self, window):
+        return [(account, place + 1) for account, trading in self.record.accounts.items()
+                for place in range(bisect_left(trading.created, window.start), bisect_left(trading.created, window.end))]
+
+    def _roles(self, window, names):
+        return Counter(node["role"] for started, ended, status in self.record.statuses
+                       if window.start < started and ended < window.end
+                       for node in status["nodes"] if node["name"] in names)
+
+
+ALL = (Checks.majority_first, Checks.results_reach_the_bus, Checks.one_content_an_id, Checks.output_resumes,
+       Checks.cut_off_cannot_publish, Checks.whole_ranges, Checks.trim_follows_consumers, Checks.recovering_is_silent,
+       Checks.one_answer, Checks.same_answer_on_resend, Checks.reports_once, Checks.logon_fences,
+       Checks.trades_posted_once, Checks.funds_exact, Checks.verify_agrees)

@@ -1,0 +1,165 @@
+"""A local cluster, driven through the documented commands, signals and its folders."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import sqlite3
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from datetime import datetime
+from pathlib import Path
+
+from record import Read
+
+KESTREL = Path(__file__).resolve().parent.parent / "kestrel"
+# Small enough that two minutes bring snapshots, new segments, reads from disk and, also with Kafka, a trim.
+TUNING = {"log_segment_bytes": 1 << 21, "snapshot_every_bytes": 1 << 19, "stream_segment_bytes": 1 << 16,
+          "ring_bytes": 1 << 18, "trim_margin_ms": 5000}
+
+
+class Stuck(Exception):
+    """The cluster did not do something that the audit needs in order to go on."""
+
+
+def wait_for(what, condition, seconds=45):
+    deadline = time.time() + seconds
+    while not (value := condition()):
+        if time.time() > deadline:
+            raise Stuck(f"waited {seconds} s for {what}")
+        time.sleep(0.02)
+    return value
+
+
+def in_parallel(function, items):
+    with ThreadPoolExecutor(12) as pool:
+        return list(pool.map(function, items))
+
+
+def thread_states(pid):
+    states = set()
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError):
+                states.add(Path(f"/proc/{pid}/task/{thread}/stat").read_text().rpartition(") ")[2][:1])
+    return states
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder = folder
+        self.id = None
+        self.nodes = {}  # By name, as `status` last showed them with a pid.
+        self.frozen = set()
+
+    def command(self, verb, *options):
+        return [str(word) for word in (KESTREL, verb, "--config", self.folder / "cluster.toml", *options)]
+
+    def attempt(self, verb, *options):
+        return subprocess.run(self.command(verb, *options), capture_output=True, text=True, timeout=600)
+
+    def run(self, verb, *options):
+        done = self.attempt(verb, *options)
+        if done.returncode:
+            raise Stuck(f"kestrel {verb} {' '.join(map(str, options))} exited with {done.returncode}: {done.stderr}")
+        return done.stdout
+
+    def create(self, *options):
+        self.run("create", "--hosts", "127.0.0.1", *options)
+        file = self.folder / "cluster.toml"
+        text = file.read_text()
+        self.id = re.search(r'^id = "(.+)"', text, re.M)[1]
+        for key, value in TUNING.items():
+            text = re.sub(rf"^{key} = .*", f"{key} = {value}", text, flags=re.M)
+        file.write_text(text)
+        self.run("format")
+        self.run("up")
+        self.status()
+
+    def destroy(self):
+        self.thaw(list(self.frozen))
+        if self.id:
+            self.attempt("down")
+            self.remove_witnesses()
+
+    def status(self):
+        status = json.loads(self.run("status", "--json"))
+        self.nodes.update((node["name"], node) for node in status["nodes"] if node["pid"])
+        return status
+
+    def members(self, group):
+        return [name for name, node in self.nodes.items() if node["group"] == group]
+
+    def groups(self):
+        return sorted({node["group"] for node in self.nodes.values()} - {"gateway", "ledger"})
+
+    def gateways(self):
+        addresses = (self.nodes[name]["address"].rsplit(":", 1) for name in self.members("gateway"))
+        return [(host, int(port)) for host, port in addresses]
+
+    def sync(self, node, stream, first, last):
+        started = time.time()
+        done = self.attempt("sync", "--node", node, "--stream", stream, "--from", first, "--to", last)
+        rows = [row for row in done.stdout.splitlines() if not row.startswith("id,")]
+        return Read(started, time.time(), node, stream, first, last, done.returncode, rows, done.stderr.strip())
+
+    def query_ledger(self, sql):
+        database = self.data(self.members("ledger")[0]) / "ledger.db"
+        with closing(sqlite3.connect(f"{database.as_uri()}?mode=ro", uri=True)) as ledger:
+            return ledger.execute(sql).fetchall()
+
+    def elections(self):
+        lines = "".join(log.read_text(errors="replace") for log in (self.folder / "logs").glob("*.log"))
+        return sorted((datetime.fromisoformat(f"{second}+00:00").timestamp() + float(fraction or 0), node, int(term))
+                      for second, fraction, node, term
+                      in re.findall(r"^([\d:T-]+)(\.\d+)?Z (\S+) elected in term (\d+)", lines, re.M))
+
+    def start(self, names):
+        in_parallel(lambda name: self.run("start", name), names)
+
+    def kill(self, names):
+        self._signal(names, signal.SIGKILL, awaited={"Z", "X", ""})
+
+    def freeze(self, names):
+        self.frozen.update(names)
+        self._signal(names, signal.SIGSTOP, awaited={"T", ""})
+
+    def thaw(self, names):
+        self._signal(names, signal.SIGCONT)
+        self.frozen.difference_update(names)
+
+    def data(self, name):
+        return Path(self.nodes[name]["data_dir"])
+
+    def copy_disk(self, name):
+        """A copy as a crash would leave it."""
+        copy = self.folder / f"copy-of-{name}"
+        shutil.rmtree(copy, ignore_errors=True)
+        self.freeze([name])
+        shutil.copytree(self.data(name), copy)
+        self.thaw([name])
+        return copy
+
+    def replace_disk(self, name, copy=None):
+        shutil.rmtree(self.data(name))
+        if copy:
+            copy.rename(self.data(name))
+        else:
+            self.data(name).mkdir()
+
+    def remove_witnesses(self):
+        witnesses = list(Path("/dev/shm").glob(f"kestrel-{self.id}@*"))
+        for witness in witnesses:
+            witness.unlink()
+        return len(witnesses)
+
+    def _signal(self, names, number, awaited=None):
+        pids = [self.nodes[name]["pid"] for name in names]
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+        if awaited:
+            wait_for(f"{number.name} to reach {names}", lambda: all(thread_states(pid) <= awaited for pid in pids))

@@ -1,0 +1,128 @@
+"""What the audit sent and saw, without repair. Times are seconds on this machine's wall clock."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+RESULTS, TRADES = "results-1", "trades-1"
+
+
+class Request(NamedTuple):
+    account: int
+    number: int
+    action: str
+    instrument: int
+    buy: bool = False
+    tif: str = "gtc"
+    price: int = 0
+    quantity: int = 0
+    target: int = 0
+
+
+class Answer(NamedTuple):
+    request: int
+    outcome: str
+    group: int = 0
+    sequence: int = 0
+
+
+class Execution(NamedTuple):
+    kind: str
+    request: int
+    instrument: int
+    buy: bool = False
+    price: int = 0
+    lots: int = 0
+    open: int = 0
+    filled: int = 0
+    improvement: int = 0
+    maker: bool = False
+    beat: int = 0
+    cause: int = 0
+
+
+class Misnumbered(NamedTuple):
+    request: int
+    outcome: str
+    last_request: int
+
+
+class Report(NamedTuple):
+    at: float
+    account: int
+    number: int  # 0 for the reply to a resend or a wrong number.
+    body: Answer | Execution | Misnumbered
+
+
+class Read(NamedTuple):
+    """One run of `kestrel sync`."""
+    started: float
+    ended: float
+    node: str
+    stream: str
+    first: int
+    last: int
+    code: int
+    rows: list
+    error: str
+
+
+class Window(NamedTuple):
+    """A time in which the audit kept something from working."""
+    start: float
+    end: float
+    group: str
+    nodes: tuple = ()
+
+
+class Checkpoint(NamedTuple):
+    """The state while nothing traded. `numbers` has each account's last request."""
+    numbers: dict
+    balances: list
+    reads: list
+
+
+class Trim(NamedTuple):
+    """The trim that followed the retirement of the audit's consumer."""
+    retired: float
+    seen: float
+    reads: list
+
+
+@dataclass
+class Trading:
+    """One account's side of the record."""
+    requests: list = field(default_factory=list)
+    created: list = field(default_factory=list)  # When each request came to exist; it was sent no earlier.
+    reports: list = field(default_factory=list)
+    repeats: set = field(default_factory=set)  # (number, "same" | "altered" | "ahead")
+    logons: list = field(default_factory=list)  # (dialled, logged on, last request, highest answered before)
+    errors: list = field(default_factory=list)
+    last_resends: list = field(default_factory=list)  # Replies to the closing resend of the whole window.
+    replayed: list = field(default_factory=list)  # All reports again, as a second client got them.
+    ousted: tuple = ()  # (cause given to the first client, the account's last request afterwards)
+
+
+@dataclass
+class Record:
+    accounts: dict = field(default_factory=dict)
+    deposits: dict = field(default_factory=dict)  # By (account, asset).
+    poor: tuple = ()  # Accounts that may run out of funds.
+    tails: dict = field(default_factory=dict)  # By stream: (time, row).
+    tail_exits: list = field(default_factory=list)
+    kafka: dict = field(default_factory=dict)  # By stream: its topic's committed rows.
+    statuses: list = field(default_factory=list)  # (started, ended, JSON)
+    reads: list = field(default_factory=list)
+    checkpoints: list = field(default_factory=list)
+    trims: list = field(default_factory=list)
+    ledger_progress: list = field(default_factory=list)  # (time, highest trade ID)
+    ledger: list = field(default_factory=list)
+    elections: list = field(default_factory=list)  # (time, node, term)
+    faults: list = field(default_factory=list)  # (time, description)
+    pauses: list = field(default_factory=list)  # No trader or no ledger, so no output to time.
+    cut_off: list = field(default_factory=list)  # A leader ran, and its followers were frozen.
+    forgetful: list = field(default_factory=list)  # `nodes` could not prove their disks, and lacked a majority.
+    verify: tuple = ()  # Exit code and output.
+
+    def read_through(self, stream):
+        """The last ID that a checkpoint has read. The audit lets nothing later be trimmed."""
+        return max((read.last for point in self.checkpoints for read in point.reads if read.stream == stream), default=0)

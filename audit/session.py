@@ -1,0 +1,132 @@
+"""One audit from start to end: half of the faults, a checkpoint and a trim, the other half, and a last checkpoint."""
+
+import time
+
+import topics
+from cluster import Cluster, in_parallel, wait_for
+from faults import Faults
+from observers import Observers
+from record import RESULTS, TRADES, Checkpoint, Trim, Window
+from trader import INSTRUMENTS, Trader
+
+ACCOUNTS = range(1, 9)
+STREAMS = (RESULTS, TRADES)
+
+
+class Session:
+    def __init__(self, folder, record, options):
+        self.record, self.options = record, options
+        self.cluster = Cluster(folder)
+        self.observers = Observers(self.cluster, record, options.seed)
+        self.faults = Faults(self.cluster, self.observers, record, options.seed)
+        self.traders = []
+
+    def run(self):
+        try:
+            self._set_up()
+            schedule = self.faults.schedule()
+            self._trade_through(schedule[:len(schedule) // 2], paused_since=0)
+            paused = time.time()
+            self._checkpoint()
+            self._trim()
+            self._trade_through(schedule[len(schedule) // 2:], paused)
+            self.record.pauses.append(Window(time.time(), float("inf"), "traders"))
+            self._deposit([(ACCOUNTS[0], 0)])  # A resend, which must add nothing.
+            self._checkpoint()
+            self._close_out()
+        finally:
+            self._stop_traders()
+            self.observers.stop()
+            self.cluster.destroy()
+
+    def _set_up(self):
+        options, record = self.options, self.record
+        self.cluster.create("--port", options.port, "--replicas", options.replicas, "--gateways", 2,
+                            "--instruments", INSTRUMENTS, "--accounts", len(ACCOUNTS),
+                            *(("--kafka", options.kafka) if options.kafka else ()))
+        record.poor = (ACCOUNTS[-1],)
+        record.deposits = {(account, asset): (100 if account in record.poor else 10**9) * (1 if asset else 1000)
+                           for account in ACCOUNTS for asset in range(INSTRUMENTS + 1)}
+        self._deposit(record.deposits)
+        self._consumer("register-consumer")
+        self.traders = in_parallel(lambda account: Trader(
+            account, self.cluster.run("key", "trade", account).strip(), self.cluster.gateways(),
+            options.rate / len(ACCOUNTS), options.seed), ACCOUNTS)
+        self.observers.start()
+        for trader in self.traders:
+            record.accounts[trader.account] = trader.record
+            trader.start()
+
+    def _deposit(self, holdings):
+        in_parallel(lambda holding: self.cluster.run(
+            "deposit", "--account", holding[0], "--asset", holding[1], "--amount", self.record.deposits[holding],
+            "--id", f"audit-{holding[0]}-{holding[1]}"), holdings)
+
+    def _consumer(self, verb):
+        in_parallel(lambda stream: self.cluster.run(verb, "--stream", stream, "audit"), STREAMS)
+
+    def _trade_through(self, faults, paused_since):
+        self.record.pauses.append(Window(paused_since, time.time(), "traders"))
+        for trader in self.traders:
+            trader.trading = True
+        self.faults.await_health()
+        for fault in faults:
+            fault()
+            self.faults.await_health()
+        for trader in self.traders:
+            trader.trading = False
+
+    def _checkpoint(self):
+        """Lets everything drain, then reads the balances, and all that is new from every node that holds it."""
+        wait_for("every request to be answered", lambda: not any(trader.unanswered() for trader in self.traders))
+
+        def drained(status):
+            streams = {stream["name"]: stream for stream in status["streams"]}
+            return (all(name in streams and streams[name]["published_id"] == streams[name]["last_id"]
+                        == len(self.record.tails[name]) for name in STREAMS)
+                    and streams[TRADES]["last_id"] == self.observers.posted()
+                    and any(consumer == {"name": "oms-1", "committed_id": streams[RESULTS]["last_id"]}
+                            for consumer in streams[RESULTS]["consumers"]))
+
+        self.observers.await_status("the streams, their tails and the ledger to drain", drained)
+        reads = self._read_everywhere(
+            lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
+        numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
+        self.record.checkpoints.append(Checkpoint(numbers, self.cluster.run("balances").splitlines()[1:], reads))
+
+    def _trim(self):
+        """Lets the trim take everything so far, then holds it again."""
+        self._consumer("retire-consumer")
+        retired = time.time()
+        self.observers.await_status("the trim to follow the consumers", lambda status: all(
+            stream["trimmed_id"] == stream["last_id"] for stream in status["streams"] if stream["name"] in STREAMS))
+        seen = time.time()
+        self._consumer("register-consumer")
+        self.record.trims.append(Trim(retired, seen, []))
+
+    def _read_everywhere(self, ranges):
+        return in_parallel(lambda read: self.cluster.sync(*read), [
+            (node, stream, *bounds) for stream in STREAMS for bounds in ranges(stream)
+            for node in self.observers.holders(stream)])
+
+    def _close_out(self):
+        record = self.record
+        trimmed = {read.stream: read.last for read in record.checkpoints[0].reads}
+        record.trims[0].reads.extend(self._read_everywhere(lambda stream: [(trimmed[stream], trimmed[stream] + 100)]))
+        self._stop_traders()
+        in_parallel(Trader.close_out, self.traders)
+        record.ledger = self.cluster.query_ledger(
+            "SELECT id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity"
+            " FROM trades ORDER BY oms_group, id")
+        record.elections = self.cluster.elections()
+        if self.options.kafka:
+            record.kafka = {stream: topics.read(self.options.kafka, self.cluster.id, stream) for stream in STREAMS}
+        verify = self.cluster.attempt("verify")
+        record.verify = verify.returncode, verify.stdout + verify.stderr
+
+    def _stop_traders(self):
+        for trader in self.traders:
+            trader.stopping = True
+        for trader in self.traders:
+            if trader.is_alive():
+                trader.join(15)

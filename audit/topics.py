@@ -1,0 +1,99 @@
+"""Reads a stream's Kafka topic as a `read_committed` consumer would, and decodes it as docs/kafka.md describes."""
+
+import io
+import socket
+import struct
+
+from cluster import Stuck
+from record import TRADES
+from wire import decode, number_at
+
+FETCH, METADATA, VERSION = 1, 3, 4
+READ_COMMITTED, TRANSACTIONAL, CONTROL = 1, 16, 32
+
+
+class Reply(io.BytesIO):
+    def take(self, layout):
+        return struct.unpack(">" + layout, self.read(struct.calcsize(">" + layout)))
+
+    def count(self):
+        return max(0, self.take("i")[0])
+
+    def text(self):
+        return self.read(max(0, self.take("h")[0])).decode()
+
+
+def read(bootstrap, cluster_id, stream):
+    """The topic's messages, as the rows that `kestrel sync` would print."""
+    name = f"kestrel.{cluster_id}.{stream}".encode()
+    topic = struct.pack(">ih", 1, len(name)) + name
+    host, port = bootstrap.split(",")[0].rsplit(":", 1)
+    broker = _leader((host, int(port)), topic)
+    rows, offset, end = [], 0, 1
+    while offset < end:
+        reply = _call(broker, FETCH, struct.pack(">iiiib", -1, 100, 1, 1 << 26, READ_COMMITTED) + topic
+                      + struct.pack(">iiqi", 1, 0, offset, 1 << 26))
+        reply.take("ii"), reply.text(), reply.take("ii")
+        error, _, end = reply.take("hqq")
+        if error:
+            raise Stuck(f"Kafka refused to read {stream} with error {error}")
+        aborted = {reply.take("qq") for _ in range(reply.count())}
+        values, offset = _committed_values(reply.read(reply.count()), aborted, offset)
+        rows += [_row(stream, value) for value in values]
+    return rows
+
+
+def _call(address, api, body):
+    request = struct.pack(">hhih", api, VERSION, 1, -1) + body
+    with socket.create_connection(address, timeout=30) as link, link.makefile("rb") as incoming:
+        link.sendall(struct.pack(">i", len(request)) + request)
+        return Reply(incoming.read(int.from_bytes(incoming.read(4), "big"))[4:])
+
+
+def _leader(bootstrap, topic):
+    reply = _call(bootstrap, METADATA, topic + b"\0")
+    reply.take("i")
+    brokers = {}
+    for _ in range(reply.count()):
+        (broker,), host, (port,), _ = reply.take("i"), reply.text(), reply.take("i"), reply.text()
+        brokers[broker] = host, port
+    reply.text(), reply.take("iih"), reply.text()
+    return brokers[reply.take("bihii")[-1]]
+
+
+def _committed_values(batches, aborted, offset):
+    """`aborted` has the producer and first offset of each aborted transaction. Also returns the next offset."""
+    values, aborting, position = [], set(), 0
+    while position + 61 <= len(batches):
+        base, length, _, _, _, attributes, last, _, _, producer, _, _, count = struct.unpack_from(
+            ">qiibIhiqqqhii", batches, position)
+        if position + 12 + length > len(batches):
+            break
+        begun = {entry for entry in aborted if entry[1] <= base + last}
+        aborted -= begun
+        aborting.update(entry[0] for entry in begun)
+        if attributes & CONTROL:
+            aborting.discard(producer)
+        elif not (attributes & TRANSACTIONAL and producer in aborting):
+            values += _values(batches, position + 61, count)
+        position, offset = position + 12 + length, base + last + 1
+    return values, offset
+
+
+def _values(data, position, count):
+    for _ in range(count):
+        length, start = number_at(data, position)  # Kafka's lengths are zigzag numbers: twice their value.
+        position, field = start + length // 2, start + 1
+        for _ in ("timestamp", "offset", "absent key", "value length"):
+            size, field = number_at(data, field)
+        yield data[field:field + size // 2]
+
+
+def _row(stream, value):
+    _, previous, _, message_id, _, length = struct.unpack_from(">BqIqIB", value)
+    fields = decode(value[26:26 + length])
+    if stream != TRADES:
+        kind, sequence, *rest = fields
+        padding = {1: ["", "", ""], 2: ["", "", ""], 3: ["", "", "", ""]}.get(kind, [])
+        fields = [sequence, ("fill", "cancelled", "reduced", "missed", "fill")[kind], *rest[:3], *padding, *rest[3:]]
+    return ",".join(map(str, (message_id, previous, *fields)))
