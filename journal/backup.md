@@ -17,6 +17,9 @@ The hold ends by itself, so a dead tool cannot stop trading. Nothing rests on it
 positions inside the downloaded snapshots, and tries again if they differ. Because nothing is in flight, a restore can
 move both ends of each stream by rewriting only the head of each image.
 
+Three backups in a row at 10,000 requests/s held requests for 105, 101 and 91 ms, each at the first attempt, and the
+record of that run passed (85cf1bc, 32 cores at a load average near 100, the tool's cold start of each call included).
+
 ## Which numbers go on, and which jump
 
 Published IDs go on from the bus's tail, so consumers keep one chain. Nothing survives to say how far the other counters
