@@ -77,13 +77,7 @@ public final class Node implements Link.Listener {
         requests = new Requests(parts, routes, valve);
         feeds = new Feeds(parts);
         upkeep = new Upkeep(parts, valve, disk);
-        repairer = new Repairer(
-                platform,
-                key,
-                buffers,
-                () -> replica().members().stream()
-                        .filter(member -> !member.name().equals(name))
-                        .toList());
+        repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, this);
         platform.add(this::run);
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,11 @@ final class Peers {
     /** The members, at their best known addresses. */
     List<Member> members() {
         return located;
+    }
+
+    /** Any node whose address is known, member or not. */
+    Optional<Member> find(String name) {
+        return Optional.ofNullable(addresses.get(name)).map(address -> new Member(name, address));
     }
 
     void locate(Member member) {

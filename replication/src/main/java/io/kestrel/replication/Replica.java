@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -146,6 +147,16 @@ public final class Replica {
 
     public List<Member> members() {
         return peers.members();
+    }
+
+    /** The other members, and the leader: a node that is far behind may know only members who have since left. */
+    public List<Member> repairSources() {
+        Stream<Member> leader =
+                role instanceof Follower follower ? peers.find(follower.leader()).stream() : Stream.empty();
+        return Stream.concat(members().stream(), leader)
+                .filter(member -> !member.name().equals(name()))
+                .distinct()
+                .toList();
     }
 
     /** Whether this node may take input and publish output. */

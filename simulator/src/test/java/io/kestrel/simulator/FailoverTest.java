@@ -151,6 +151,30 @@ class FailoverTest {
     }
 
     @Test
+    void aNodeThatKnowsOnlyFormerMembersFetchesItsOutputFromTheLeader() {
+        var scenario = new Scenario(5);
+        Replica first = scenario.awaitLeader("matching-1");
+        Replica away = scenario.peersOf(first).get(0);
+        Replica former = scenario.peersOf(first).get(1);
+        Replica next = scenario.peersOf(first).get(2);
+        Replica newest = scenario.peersOf(first).get(3);
+        scenario.resize(List.of(away, first, former, next), List.of(away, first, former));
+        away.host().crash();
+        scenario.resize(List.of(away, first, former, next), List.of(away, first, former, next, newest));
+        scenario.handOver(next);
+        scenario.resize(List.of(away, first, next, newest), List.of(away, next, newest));
+        scenario.exchange.settlement().host().crash();
+        scenario.waitSeconds(10);
+        scenario.trade(2_000);
+
+        away.host().start();
+
+        scenario.awaitLog(away, "installed a snapshot");
+        scenario.resize(List.of(away, first, next, newest), List.of(away, first, former, next, newest));
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aGroupShrinksToThreeAndGrowsBackUnderLoad() {
         var scenario = new Scenario(5);
         Replica leader = scenario.awaitLeader("matching-1");

@@ -75,6 +75,14 @@ final class Scenario {
         return exchange.operator().control(leader, call -> new NodeMessage.ChangeMembers(call, roll));
     }
 
+    /** Makes two changes of members, each of one member, and lets each settle. */
+    void resize(List<Replica> halfway, List<Replica> members) {
+        for (List<Replica> step : List.of(halfway, members)) {
+            await(changeMembers(awaitLeader(step.get(0).group()), step));
+            waitSeconds(1);
+        }
+    }
+
     void snapshot(Replica replica) {
         long appliedIndex = statusOf(replica).appliedIndex();
         await(exchange.operator().control(replica, NodeMessage.TakeSnapshot::new));
