@@ -56,6 +56,7 @@ None lost or changed a message. Each stopped a process, stopped progress or stre
 | A newly added member counted as just heard from, which prolonged a cut-off leader's lead | 1 in 5,000 | 2f55c13 | `FailoverTest.addingAMember…` |
 | A follower's own link carries only digests, so one that died in silence was never redialled, and a new leader was never confirmed | 1 stall in 5,000 | d0b9942 | `FailoverTest.aNewLeaderGets…` |
 | Cutting the log dropped unwritten entries that a later segment's header named, so after a mere crash a node reported damage. With two real losses beside it, a group of five waited for the operator | 1 stall in about 33,000; any false report of loss now fails a seed | 0fcd5b4 | `StoreTest.aCutThrough…` |
+| A follower that had fetched a snapshot asked only the members in its own old log for the output, and they had all left | 1 stall in the long run | 91ec6cb | `FailoverTest.aNodeThatKnowsOnly…` |
 
 For the forgotten trim, keeping segments until a snapshot covers their trim would have tied disk use to the snapshot
 interval. An empty file named for the trim point costs one folder sync, and only when a snapshot's segments go.
@@ -64,3 +65,14 @@ Wrong guesses: the installation crash was first blamed on the commit index. Four
 it merged the fences of a stream that has two receivers, allowed a leader no tick in which to notice its timeout, took
 a stream that nobody had begun to read for drained, and (2 seeds in 20,000) counted the members while a removal was still
 on its way.
+
+## The long run
+
+It was restarted on newer code after its first failure, so it spans two commits. Neither has the last fix above.
+
+| Seeds | Commit | Failed |
+| --- | --- | --- |
+| 1 to 40,000 | 31b9d31 | 32,910: the false report of damage |
+| 40,001 to about 70,000 | 0fcd5b4 | 58,589: the follower that knew only former members |
+
+No seed broke a safety check. With both fixes, at 91ec6cb, seeds 1 to 2,100 pass.
