@@ -295,7 +295,7 @@ class Checks:
 
     def _created_in(self, window):
         return [(account, place + 1) for account, trading in self.record.accounts.items()
-                for place in range(bisect_left(trading.created, window.start), bisect_left(trading.created, window.end))]
+                for place in range(*(bisect_left(trading.created, at) for at in (window.start, window.end)))]
 
     def _roles(self, window, names):
         return Counter(node["role"] for started, ended, status in self.record.statuses

@@ -1,6 +1,8 @@
 """The faults, and their seeded schedule. Each starts on a healthy cluster, and restarts what it killed."""
 
+import os
 import random
+import signal
 import time
 from functools import partial
 
@@ -14,26 +16,27 @@ class Faults:
         self.random = random.Random(f"{seed}/faults")
         self.leaders = {}
 
-    def schedule(self):
+    def schedule(self, brokers):
         groups = self.cluster.groups()
-        others = self.random.sample([group for group in groups if group != "matching-1"], len(groups) - 1)
+        others = [group for group in groups if group != "matching-1"]
         dealt = self.random.sample(groups, len(groups)) * 2
         faults = [
             partial(self.kill_leaders, ["matching-1"]),
             partial(self.kill_leaders, self.random.sample(groups, 2)),
             partial(self.freeze_leaders, groups),
-            partial(self.cut_off_leader, "matching-1"),
-            partial(self.cut_off_leader, others[0]),
+            *(partial(self.cut_off_leader, group) for group in groups),
             partial(self.empty_disk, dealt[0]),
             partial(self.old_disk, dealt[1]),
             partial(self.rollback, "matching-1"),
-            partial(self.rollback, others[-1]),
+            partial(self.rollback, self.random.choice(others)),
             self.lose_gateways,
             self.kill_ledger,
             partial(self.power_cut, dealt[2]),
         ]
         if "bus-1" in groups:
             faults.append(self.kill_bus)
+        if brokers:
+            faults.append(partial(self.freeze_kafka, brokers))
         self.random.shuffle(faults)
         return faults
 
@@ -119,6 +122,22 @@ class Faults:
         self.cluster.kill(self.cluster.members("bus-1"))
         time.sleep(2)
         self.cluster.start(self.cluster.members("bus-1"))
+
+    def freeze_kafka(self, brokers):
+        self._announce("freeze every Kafka broker for 3 s, and kill -9 the leader of matching-1 meanwhile")
+        start = time.time()
+        try:
+            for pid in brokers:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(1)
+            self.cluster.kill([self.leaders["matching-1"]])
+            time.sleep(2)
+        finally:
+            for pid in brokers:
+                os.kill(pid, signal.SIGCONT)
+        self._await_trades()
+        self.record.pauses.append(Window(start, time.time(), "kafka"))
+        self.cluster.start([self.leaders["matching-1"]])
 
     def power_cut(self, group):
         self._announce(f"kill -9 every process and remove the witnesses; one disk of {group} is old, one node is late")

@@ -43,7 +43,8 @@ def bus_loses_a_result(record):
 
 
 def tail_repeats_an_id(record):
-    return replace(record, tails={**record.tails, RESULTS: doubled(record.tails[RESULTS], 99)}), Checks.one_content_an_id
+    tails = {**record.tails, RESULTS: doubled(record.tails[RESULTS], 99)}
+    return replace(record, tails=tails), Checks.one_content_an_id
 
 
 def one_node_has_other_content(record):
@@ -75,7 +76,8 @@ def rolled_back_node_is_elected(record):
 
 def request_is_answered_twice(record):
     reports = record.accounts[1].reports
-    return with_account(record, reports=doubled(reports, reports.index(numbered(reports, Answer)[9]))), Checks.one_answer
+    place = reports.index(numbered(reports, Answer)[9])
+    return with_account(record, reports=doubled(reports, place)), Checks.one_answer
 
 
 def resend_gets_another_sequence(record):

@@ -118,11 +118,12 @@ class Record:
     ledger: list = field(default_factory=list)
     elections: list = field(default_factory=list)  # (time, node, term)
     faults: list = field(default_factory=list)  # (time, description)
-    pauses: list = field(default_factory=list)  # No trader or no ledger, so no output to time.
+    pauses: list = field(default_factory=list)  # No trader, ledger or Kafka, so no output to time.
     cut_off: list = field(default_factory=list)  # A leader ran, and its followers were frozen.
     forgetful: list = field(default_factory=list)  # `nodes` could not prove their disks, and lacked a majority.
     verify: tuple = ()  # Exit code and output.
 
     def read_through(self, stream):
         """The last ID that a checkpoint has read. The audit lets nothing later be trimmed."""
-        return max((read.last for point in self.checkpoints for read in point.reads if read.stream == stream), default=0)
+        reads = (read for point in self.checkpoints for read in point.reads)
+        return max((read.last for read in reads if read.stream == stream), default=0)

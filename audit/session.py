@@ -24,7 +24,7 @@ class Session:
     def run(self):
         try:
             self._set_up()
-            schedule = self.faults.schedule()
+            schedule = self.faults.schedule(self.options.brokers)
             self._trade_through(schedule[:len(schedule) // 2], paused_since=0)
             paused = time.time()
             self._checkpoint()

@@ -44,7 +44,7 @@ class Trader(threading.Thread):
                     self.connection.close()
 
     def close_out(self):
-        """Once stopped: resends the whole window, is ousted by a second client, and has that read every report again."""
+        """Once stopped: resends the whole window, and is ousted by a second client that reads every report again."""
         self._connect()
         self._repeat(self.record.requests[-RESEND_WINDOW:], "same")
         self.record.last_resends = self._collect(self.connection, RESEND_WINDOW, numbered=False)
