@@ -68,11 +68,12 @@ on its way.
 
 ## The long run
 
-It was restarted on newer code after its first failure, so it spans two commits. Neither has the last fix above.
+The run of 100,000 seeds was restarted on newer code after its first failure, so it spans two commits. Neither has the last fix above.
 
 | Seeds | Commit | Failed |
 | --- | --- | --- |
-| 1 to 40,000 | 31b9d31 | 32,910: the false report of damage |
-| 40,001 to about 70,000 | 0fcd5b4 | 58,589: the follower that knew only former members |
+| 40,000 from seed 1 | 31b9d31 | 32,910: the false report of damage |
+| 40,001 to 100,000 | 0fcd5b4 | 58,589: the follower that knew only former members |
 
-No seed broke a safety check. With both fixes, at 91ec6cb, seeds 1 to 2,100 pass.
+No seed broke a safety check. The second part simulated 244,648 s in 1,332 s, on 20 threads of a busy machine.
+With both fixes, at 91ec6cb, seeds 1 to 2,100 pass.
