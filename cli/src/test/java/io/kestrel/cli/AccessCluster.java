@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Instrument;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -53,9 +51,7 @@ final class AccessCluster implements AutoCloseable {
     }
 
     List<Address> gateways() {
-        return cluster.config().members(NodeConfig.GATEWAY).stream()
-                .map(Member::address)
-                .toList();
+        return cluster.config().gatewayAddresses();
     }
 
     Trader trader(int account) {

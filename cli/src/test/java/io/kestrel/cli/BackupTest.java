@@ -20,7 +20,6 @@ import io.kestrel.operations.recovery.Manifest;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,9 +99,7 @@ class BackupTest {
             local.ok(BACKUP + backup);
             local.run(BACKUP + backup).failedWith(2, "is not empty");
             CompletableFuture<Long> lostAfter = new CompletableFuture<>();
-            List<Address> gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
-                    .map(Member::address)
-                    .toList();
+            List<Address> gateways = cluster.config().gatewayAddresses();
             TraderListener listener = new TraderListener() {
                 @Override
                 public void onReportsLost(long afterReport) {

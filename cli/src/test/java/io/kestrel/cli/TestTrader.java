@@ -3,12 +3,10 @@ package io.kestrel.cli;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.protocol.CloseCause;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.TimeInForce;
 import java.util.List;
@@ -21,9 +19,7 @@ final class TestTrader implements AutoCloseable {
     private final Trader trader;
 
     TestTrader(Cluster cluster, Key key) {
-        List<Address> gateways = cluster.config().members(NodeConfig.GATEWAY).stream()
-                .map(Member::address)
-                .toList();
+        List<Address> gateways = cluster.config().gatewayAddresses();
         trader = Trader.connect(
                 gateways, key, cluster.secrets().clientTls(), TraderOptions.DEFAULT, new TraderListener() {
                     @Override

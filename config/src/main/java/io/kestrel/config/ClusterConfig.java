@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import io.kestrel.platform.Address;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Streams;
 import java.util.List;
@@ -67,6 +68,11 @@ public record ClusterConfig(
                 .filter(node -> node.group().equals(group))
                 .map(NodeConfig::member)
                 .toList();
+    }
+
+    /** Where traders connect with the binary protocol. */
+    public List<Address> gatewayAddresses() {
+        return members(NodeConfig.GATEWAY).stream().map(Member::address).toList();
     }
 
     /** How many groups of a kind there are: {@code oms}, {@code matching} or {@code bus}. They count from 1. */

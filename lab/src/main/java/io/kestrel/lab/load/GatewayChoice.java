@@ -1,10 +1,8 @@
 package io.kestrel.lab.load;
 
-import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.AccountRange;
-import io.kestrel.protocol.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,9 +20,7 @@ final class GatewayChoice {
     private final List<Pool> pools = new ArrayList<>();
 
     GatewayChoice(Cluster cluster) {
-        all = cluster.config().members(NodeConfig.GATEWAY).stream()
-                .map(Member::address)
-                .toList();
+        all = cluster.config().gatewayAddresses();
         int groups = cluster.config().groups("oms");
         for (int group = 0; groups > 1 && all.size() >= LEAST_FOR_A_GROUP * groups && group < groups; group++) {
             pools.add(new Pool(
