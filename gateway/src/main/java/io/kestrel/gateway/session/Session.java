@@ -9,10 +9,14 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -22,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private static final long LOGON_NS = 10_000_000_000L;
     private static final int MAX_CALLS = 8;
+    private static final int MAX_RESENDS = 1 << 17;
     /** Room for what cannot be sent later instead, such as replies, on top of the limit for reports. */
     private static final long UNREAD_SLACK_BYTES = 2 << 20;
 
@@ -47,9 +52,11 @@ public final class Session {
     private boolean loginSent;
     private boolean closed;
     private long number;
-    private long highestRequest;
-    /** A resubmitted batch also gets repeated answers, but the trader has asked for none above this. */
-    private long highestResend;
+
+    /** The last number used, counting requests that are still on their way to order management. */
+    private long lastRequest;
+    /** How often the trader has resent each number. A resubmitted batch also gets repeated answers, which it must not see. */
+    private final Map<Long, Integer> resends = new HashMap<>();
 
     Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port) {
         this.sessions = sessions;
@@ -91,12 +98,32 @@ public final class Session {
             close(CloseCause.MALFORMED, "a request came before the logon was answered");
         } else if (request.account != account) {
             close(CloseCause.NOT_ALLOWED, "the key trades as account " + account + ", not " + request.account);
+        } else if (request.number > lastRequest + 1) {
+            refuseSkip(request.number);
+        } else if (resends.size() >= MAX_RESENDS) {
+            close(CloseCause.UNAVAILABLE, MAX_RESENDS + " resent requests have no answer of their own");
         } else if (!lane.submit(request)) {
             close(CloseCause.UNAVAILABLE, "this gateway holds too many requests that order management has yet to take");
-        } else if (request.number > highestRequest) {
-            highestRequest = request.number;
+        } else if (request.number > lastRequest) {
+            lastRequest = request.number;
         } else {
-            highestResend = Math.max(highestResend, request.number);
+            resends.merge(request.number, 1, Integer::sum);
+        }
+    }
+
+    /** Never passed on: resubmitted after a failover, it could come after the missing numbers, and then take effect. */
+    private void refuseSkip(long request) {
+        Report report = new Report();
+        report.kind = Report.Kind.MISNUMBERED;
+        report.account = account;
+        report.session = number;
+        report.request = request;
+        report.outcome = Outcome.SKIPS_AHEAD;
+        report.lastRequest = lastRequest;
+        Writer bytes = new Writer();
+        report.write(bytes);
+        if (!closeIfSwamped()) {
+            port.sendReport(streamId(), new Reader().wrap(bytes.view()));
         }
     }
 
@@ -208,8 +235,8 @@ public final class Session {
                 }
             }
             case RESENT, MISNUMBERED -> {
-                boolean asked = report.request <= highestResend || report.outcome == Outcome.SKIPS_AHEAD;
-                if (delivery != null && report.session == number && asked && !closeIfSwamped()) {
+                if (report.session == number && resends.containsKey(report.request) && !closeIfSwamped()) {
+                    resends.computeIfPresent(report.request, (request, count) -> count > 1 ? count - 1 : null);
                     port.sendReport(streamId(), reader.bytes());
                 }
             }
@@ -234,7 +261,7 @@ public final class Session {
             }
             OmsGroup home = requireNonNull(group);
             number = report.session;
-            highestRequest = report.lastRequest;
+            lastRequest = report.lastRequest;
             lane = home.submitter.lane(number, port);
             delivery = new Delivery(sessions, home, this, port, report.lastReport, streamId);
             boolean missedSome = logon.resume() && logon.lastReport() < report.lastReport;
