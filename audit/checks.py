@@ -212,12 +212,14 @@ class Checks:
                 if isinstance(body, Misnumbered):
                     sent = {how for how in ("same", "altered", "ahead") if (body.request, how) in trading.repeats}
                     age = body.last_request - body.request
-                    require({"too_old": sent and age >= RESEND_WINDOW,
+                    require({"too_old": sent - {"ahead"} and age >= RESEND_WINDOW,
                              "other_content": "altered" in sent and 0 <= age < RESEND_WINDOW,
                              "skips_ahead": "ahead" in sent}.get(body.outcome),
                             f"account {account} got an error that it did not earn", body)
                     counts[body.outcome] += 1
                 else:
+                    require((body.request, "same") in trading.repeats,
+                            f"account {account} got a second answer to a request that it sent once", body)
                     require(body == self.answers[account, body.request].body,
                             f"account {account} got another answer to a resend", body)
                     counts["resent"] += 1

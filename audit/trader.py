@@ -119,7 +119,8 @@ class Trader(threading.Thread):
         if how == "same":
             self._repeat([earlier], how)
         elif how == "ahead":
-            self._repeat([earlier._replace(number=earlier.number + 10**9)], how)
+            skip = self.random.choice((2, 3, 10**9))  # A near number is soon used, for another request.
+            self._repeat([earlier._replace(number=len(self.record.requests) + skip)], how)
         elif earlier.number in self.answered:
             self._repeat([earlier._replace(instrument=earlier.instrument % INSTRUMENTS + 1)], how)
 
