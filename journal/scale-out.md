@@ -66,11 +66,36 @@ On real processes, groups were added under 2,000 requests a second: all three ki
 and order management with one replica on a Kafka broker. No request was refused and no trader was disconnected, the new
 groups then traded with the old, and `verify` passed.
 
-## Not measured
+## On separate machines
 
-No separate machines could be had after the first run of `separate-machines.md`. So there are no figures for the rate with
-1, 2, 4 and 8 groups, for latency beside the floor, for 400,000 connections, for the loss of a zone, or for the bytes that
-leave each leader. The sizing guide is reasoned from the design, and says so.
+At d32072d, with one node on each 4-core virtual machine, a 2 ms least round trip and one short run of each case.
+`docs/scaling.md` has the method and the tables.
+
+| Question | Goal | Measured |
+| --- | --- | --- |
+| p99 to the bus at 300,000/s over 40,000 connections | 1.25 x the floor, whose two runs gave 13.2 and 279 ms | 524 ms; 42 ms over 200 connections |
+| Rate with 1, 2 and 4 groups of each kind, on a ramp | 3.2 x at 4 | 775,000, 1,400,000 and 2,625,000/s: 3.4 x, or 2.8 x with a threshold of 200 ms in place of 100 |
+| A zone of five replicas lost, at 100,000/s | Nothing lost; silence of 160 ms | Nothing lost; 174 ms |
+
+**The fan-out that remains is from order management to the gateways.** At 300,000/s its leader sent 65 MB/s with 4
+gateways, 130 with 10 and 204 with 20, while the matching and bus leaders sent 7 to 9. With 20 gateways and the default
+election timeout the group reached term 23 and fell seconds behind. The next run halved the gateways and raised the timeout
+to 1,000 ms, and had no election; it does not show which change mattered. Many connections need many gateways, and every
+loop of each reads all the reports. Sending a loop only its own accounts' reports, as the bus does with results, is the
+next design to try. That it would also mend the p99 is a guess: the gateways used 2.1 to 2.8 of their 4 cores, and the
+generators' own p99 lag was 17 ms on the timed share and up to 211 ms on others.
+
+On the ramps, order management was again the busiest group, at 85 to 135 MB/s from each leader. No profile was taken, so
+whether its thread, its network or the gateways set the limit is not known.
+
+**A silently lost gateway costs its traders about 7 s**, although all three groups had new leaders and the bus was
+moving again after 174 ms.
+
+Two more runs were discarded because `--start-at` passed before the shares were ready. Allow 30 s for 40,000 accounts,
+and over a second for each million rows of tape.
+
+Not measured: 8 groups, a rate held for minutes, 6,000 instruments with 400,000 connections, and a zone lost at peak or with
+delay between zones.
 
 ## A lost group
 
