@@ -1,7 +1,8 @@
 # The baseline
 
-Later measurements are compared with commit **f440623**, the first on which the demo, the Nasdaq replay and the
-benchmark all passed on real processes. It had no README yet.
+Later measurements are compared with commit **e7cf38a**, the first that has the README as well as a working demo, Nasdaq
+replay and benchmark. Those three first passed on real processes at f440623, where the run below was made. The whole test
+command was first run on a later commit. [Speed](speed.md) has three more runs, at e7cf38a.
 
 One run of `./kestrel bench` on an otherwise idle 32-core AMD EPYC: 300,000 requests/s for 60 s over 40,000 connections,
 with the matching, order-management and bus leaders each killed and restarted. `verify`, `check` and a second checker

@@ -56,6 +56,34 @@ class GatewayTest {
     }
 
     @Test
+    void aResubmittedBatchNeitherRevivesASkipNorRepeatsAnswers() {
+        TradingFloor floor = new TradingFloor();
+        Raw raw = rawLogOn(floor, ALICE);
+        var oms = floor.exchange.group("oms-1");
+        var leader = floor.exchange.awaitLeader(oms);
+        var followers = oms.replicas().stream()
+                .filter(replica -> !replica.equals(leader))
+                .toList();
+        followers.forEach(follower -> follower.host().pause());
+
+        Writer frame = new Writer().u8(TraderMessage.REQUESTS);
+        Request request = TradingFloor.request(true, GTC);
+        request.account = ALICE;
+        for (int number = 0; number <= 100; number++) {
+            request.number = number == 0 ? 101 : number;
+            request.write(frame);
+        }
+        raw.link().send(frame.view());
+        floor.world.runFor(World.SECONDS);
+        followers.forEach(follower -> follower.host().resume());
+        floor.await("all are answered", () -> raw.reportNumbers.contains(100L));
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(raw.reportNumbers).filteredOn(number -> number == 0).hasSize(1);
+        assertThat(floor.orders(ALICE)).hasSize(100);
+    }
+
+    @Test
     void aFrozenGatewayIsLeftAndCannotOustItsOwnClientOnWaking() {
         TradingFloor floor = new TradingFloor();
         Seat alice = floor.logOn(ALICE, TraderOptions.DEFAULT.withHeartbeatMs(50), WATCHED, OTHER);
