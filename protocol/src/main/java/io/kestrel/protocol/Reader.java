@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.MalformedException;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -10,12 +11,23 @@ public final class Reader {
     private int position;
     private int limit;
 
+    /** The last position from which four bytes can be read, though perhaps not all of this message. */
+    private int lastWord = -1;
+
     public Reader wrap(DirectBuffer buffer) {
         return wrap(buffer, 0, buffer.capacity());
     }
 
     public Reader wrap(DirectBuffer buffer, int offset, int length) {
-        this.buffer = buffer;
+        return wrap(buffer, offset, length, buffer.capacity() - Integer.BYTES);
+    }
+
+    private Reader wrap(DirectBuffer buffer, int offset, int length, int lastWord) {
+        // Storing a reference into an old object costs the collector a fence.
+        if (this.buffer != buffer) {
+            this.buffer = buffer;
+        }
+        this.lastWord = lastWord;
         position = offset;
         limit = offset + length;
         return this;
@@ -42,6 +54,19 @@ public final class Reader {
 
     /** Seven bits a byte, lowest first; the top bit says that another byte follows. */
     public long varint() {
+        int at = position;
+        if (at <= lastWord) {
+            int word = buffer.getInt(at, ByteOrder.LITTLE_ENDIAN);
+            int bytes = Varints.bytes(word);
+            if (bytes <= Integer.BYTES && at + bytes <= limit) {
+                position = at + bytes;
+                return Varints.decode(word);
+            }
+        }
+        return varintByBytes();
+    }
+
+    private long varintByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = u8();
@@ -77,7 +102,7 @@ public final class Reader {
             return false;
         }
         int length = u8();
-        message.wrap(buffer, skip(length), length);
+        message.wrap(buffer, skip(length), length, lastWord);
         return true;
     }
 

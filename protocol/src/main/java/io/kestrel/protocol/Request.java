@@ -43,9 +43,16 @@ public final class Request {
     /** Fields that the action does not use become zero. Values are not judged here: a price may be negative. */
     public Request read(Reader in) {
         int head = in.u8();
-        action = Reader.choice(ACTIONS, head & 7);
+        // Storing a reference into an old object costs the collector a fence.
+        Action newAction = Reader.choice(ACTIONS, head & 7);
+        if (action != newAction) {
+            action = newAction;
+        }
         boolean enters = entersOrder();
-        tif = TIFS[enters ? head >> 3 & 3 : 0];
+        TimeInForce newTif = TIFS[enters ? head >> 3 & 3 : 0];
+        if (tif != newTif) {
+            tif = newTif;
+        }
         buy = enters && (head & 1 << 5) != 0;
         account = in.count();
         number = in.varint();

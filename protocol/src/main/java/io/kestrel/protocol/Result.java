@@ -48,7 +48,10 @@ public final class Result {
 
     public Result read(Reader in) {
         int head = to.read(in);
-        kind = KINDS[head & 3];
+        // Storing a reference into an old object costs the collector a fence.
+        if (kind != KINDS[head & 3]) {
+            kind = KINDS[head & 3];
+        }
         takerBuys = (head & 4) != 0;
         sequence = in.varint();
         instrument = in.count();

@@ -1,5 +1,8 @@
 package io.kestrel.protocol;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -10,6 +13,7 @@ public final class Writer {
     public static final int MAX_MESSAGE_BYTES = 255;
 
     private static final int MAX_VARINT_BYTES = 10;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final UnsafeBuffer view = new UnsafeBuffer();
     private byte[] bytes;
@@ -47,6 +51,15 @@ public final class Writer {
 
     public Writer varint(long value) {
         reserve(MAX_VARINT_BYTES);
+        if (value >>> Varints.BITS == 0) {
+            length = Varints.put(bytes, length, (int) value);
+        } else {
+            varintByBytes(value);
+        }
+        return this;
+    }
+
+    private void varintByBytes(long value) {
         byte[] to = bytes;
         int at = length;
         for (; (value & ~0x7FL) != 0; value >>>= 7) {
@@ -54,6 +67,18 @@ public final class Writer {
         }
         to[at] = (byte) value;
         length = at + 1;
+    }
+
+    /** For a few bytes of a reader's buffer, which are quicker to copy a word at a time. */
+    public Writer bytes(Reader from, int offset, int count) {
+        DirectBuffer source = from.buffer();
+        if (count > 2 * Long.BYTES || offset > source.capacity() - 2 * Long.BYTES) {
+            return bytes(source, offset, count);
+        }
+        reserve(2 * Long.BYTES);
+        WORDS.set(bytes, length, source.getLong(offset));
+        WORDS.set(bytes, length + Long.BYTES, source.getLong(offset + Long.BYTES));
+        length += count;
         return this;
     }
 

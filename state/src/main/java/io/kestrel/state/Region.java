@@ -29,7 +29,7 @@ abstract class Region {
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final Allocation allocation = new Allocation();
-    private long address;
+    long address;
     private int words;
     private int zeroedWords;
     private int capacity;
