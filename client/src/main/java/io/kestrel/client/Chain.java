@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Position;
 import java.util.Optional;
 
@@ -50,6 +51,15 @@ public final class Chain {
         checksum = block.last().checksum();
         checksumKnown = true;
         return Optional.empty();
+    }
+
+    /** The same for an excerpt's range. A damaged one closes the link that brought it, so that it is asked for again. */
+    public Optional<KestrelException> advance(String stream, Excerpt excerpt) {
+        if (!excerpt.isIntact()) {
+            throw new MalformedException(
+                    "the excerpt of " + stream + " after ID " + excerpt.after().id() + " is damaged");
+        }
+        return advance(stream, new Block(excerpt.after(), excerpt.last(), excerpt.messages()));
     }
 
     /** Closes the link that brought a damaged block, so that the block is asked for again. */

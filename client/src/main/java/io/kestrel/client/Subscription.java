@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.platform.Key;
-import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
@@ -158,33 +157,28 @@ public final class Subscription {
 
         private void onBlock(Block block, Sink reader) {
             Chain.requireIntact(stream, block);
-            if (follows(block, block.messages().capacity(), reader)) {
+            if (follows(chain.advance(stream, block), block.messages().capacity(), reader) && block.count() > 0) {
                 reader.onBlock(block);
             }
         }
 
         private void onExcerpt(Excerpt excerpt, Sink reader) {
-            if (!excerpt.isIntact()) {
-                throw new MalformedException("the excerpt of " + stream + " after ID "
-                        + excerpt.after().id() + " is damaged");
-            }
-            if (follows(
-                    new Block(excerpt.after(), excerpt.last(), excerpt.messages()), excerpt.windowBytes(), reader)) {
+            if (follows(chain.advance(stream, excerpt), excerpt.windowBytes(), reader)
+                    && excerpt.last().id() > excerpt.after().id()) {
                 reader.onExcerpt(excerpt);
             }
         }
 
-        /** Moves past a range, and returns whether it is to be delivered. */
-        private boolean follows(Block range, int bytes, Sink reader) {
+        /** Counts a range that follows the last, or else ends the reading. */
+        private boolean follows(Optional<KestrelException> fault, int bytes, Sink reader) {
             lastAbsence = "";
-            Optional<KestrelException> fault = chain.advance(stream, range);
             if (fault.isPresent()) {
                 fail(reader, fault.get());
                 return false;
             }
             receivedBytes += bytes;
             uncreditedBytes += bytes;
-            return range.count() > 0;
+            return true;
         }
 
         private void onUnavailable(NodeMessage.Unavailable absent, Sink reader) {

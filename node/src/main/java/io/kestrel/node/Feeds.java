@@ -2,12 +2,16 @@ package io.kestrel.node;
 
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.AccountFeed;
 import io.kestrel.stream.Feed;
 import io.kestrel.stream.MessageBuffer;
+import io.kestrel.stream.ReportSorter;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The subscriptions that a node serves. */
 final class Feeds {
@@ -16,19 +20,69 @@ final class Feeds {
     private final Parts parts;
     private final Set<Session> readers = new LinkedHashSet<>();
 
+    private @Nullable ReportSorter sorter;
+
     Feeds(Parts parts) {
         this.parts = parts;
     }
 
     void onSubscribe(Session session, NodeMessage.Subscribe request) {
-        open(session, request, buffer -> new Feed(request, buffer, session::send));
+        open(
+                session,
+                request,
+                buffer -> add(session, request.subscription(), new Feed(request, buffer, session::send)));
     }
 
     void onSubscribe(Session session, NodeMessage.SubscribeFor request) {
-        open(session, request.whole(), buffer -> new Feed(request, buffer, session::send));
+        open(
+                session,
+                request.whole(),
+                buffer -> add(session, request.subscription(), new Feed(request, buffer, session::send)));
     }
 
-    private void open(Session session, NodeMessage.Subscribe request, Function<MessageBuffer, Feed> feedOf) {
+    void onSubscribe(Session session, NodeMessage.SubscribeAccounts request) {
+        long number = request.subscription();
+        session.require(
+                session.scope() == Scope.NODE
+                        && parts.kind().equals("oms")
+                        && request.stream().equals(Streams.reports(Streams.source(parts.group()))),
+                "pick accounts from this stream");
+        onUnsubscribe(session, new NodeMessage.Unsubscribe(number));
+        open(session, request.whole(), buffer -> {
+            sorter = sorter != null
+                    ? sorter
+                    : new ReportSorter(buffer, parts.platform().nanoTime());
+            session.accountFeeds.put(number, sorter.open(request, session::send));
+        });
+    }
+
+    void onChange(Session session, NodeMessage.ChangeAccounts change) {
+        AccountFeed feed = session.accountFeeds.get(change.subscription());
+        if (feed != null) {
+            feed.change(change);
+        }
+    }
+
+    void onGetEnd(Session session, NodeMessage.GetEnd question) {
+        session.require(session.scope() == Scope.NODE, "ask where a stream ends");
+        MessageBuffer buffer = parts.buffers().find(question.stream());
+        session.send(new NodeMessage.End(buffer == null || parts.replica().isRecovering() ? 0 : buffer.lastId()));
+    }
+
+    void onUnsubscribe(Session session, NodeMessage.Unsubscribe request) {
+        session.feeds.remove(request.subscription());
+        AccountFeed feed = session.accountFeeds.remove(request.subscription());
+        if (feed != null) {
+            feed.close();
+        }
+    }
+
+    private void add(Session session, long number, Feed feed) {
+        session.feeds.put(number, feed);
+        readers.add(session);
+    }
+
+    private void open(Session session, NodeMessage.Subscribe request, Consumer<MessageBuffer> serve) {
         long number = request.subscription();
         MessageBuffer buffer = parts.buffers().find(request.stream());
         // Whatever a buffer holds is committed, so peers may repair from a node that is itself recovering.
@@ -37,15 +91,14 @@ final class Feeds {
             session.send(new NodeMessage.Rejected(number, "this needs a read key"));
         } else if (request.afterId() < 0 || request.lastId() < request.afterId()) {
             session.send(new NodeMessage.Rejected(number, "the range ends before it starts"));
-        } else if (session.feeds.size() >= MAX_A_LINK) {
+        } else if (session.feeds.size() + session.accountFeeds.size() >= MAX_A_LINK) {
             session.send(new NodeMessage.Rejected(number, "a link has at most " + MAX_A_LINK + " subscriptions"));
         } else if (parts.replica().isRecovering() && !repair) {
             session.send(new NodeMessage.Unavailable(number, NodeMessage.Absence.RECOVERING, 0, 0));
         } else if (buffer == null) {
             session.send(new NodeMessage.Unavailable(number, NodeMessage.Absence.UNKNOWN_STREAM, 0, 0));
         } else {
-            session.feeds.put(number, feedOf.apply(buffer));
-            readers.add(session);
+            serve.accept(buffer);
         }
     }
 
@@ -54,13 +107,18 @@ final class Feeds {
         if (feed != null) {
             feed.credit(credit.bytes());
         }
+        AccountFeed picked = session.accountFeeds.get(credit.subscription());
+        if (picked != null) {
+            picked.credit(credit.bytes());
+        }
     }
 
     void forget(Session session) {
         readers.remove(session);
+        session.accountFeeds.values().forEach(AccountFeed::close);
     }
 
-    /** Readers follow the leader, and cannot unsubscribe from a node that they have left. */
+    /** Readers of whole streams follow the leader, and cannot unsubscribe from a node that they have left. */
     void onLeadLost() {
         for (Session session : readers) {
             session.feeds.values().stream()
@@ -70,8 +128,8 @@ final class Feeds {
     }
 
     /** Returns whether more could be sent at once. */
-    boolean poll() {
-        boolean more = false;
+    boolean poll(long nowNs) {
+        boolean more = sorter != null && sorter.poll(nowNs);
         for (Session session : readers) {
             for (Iterator<Feed> feeds = session.feeds.values().iterator(); feeds.hasNext(); ) {
                 Feed feed = feeds.next();

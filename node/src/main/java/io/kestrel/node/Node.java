@@ -147,7 +147,7 @@ public final class Node implements Link.Listener {
         boolean more = replica.receive(nowNs);
         noticeLeadership();
         more |= routes.poll(nowNs);
-        more |= feeds.poll();
+        more |= feeds.poll(nowNs);
         if (announced.leading()) {
             valve.poll(nowNs);
             requests.poll(nowNs);
@@ -238,7 +238,13 @@ public final class Node implements Link.Listener {
         } else if (message instanceof NodeMessage.Credit credit) {
             feeds.onCredit(session, credit);
         } else if (message instanceof NodeMessage.Unsubscribe unsubscribe) {
-            session.feeds.remove(unsubscribe.subscription());
+            feeds.onUnsubscribe(session, unsubscribe);
+        } else if (message instanceof NodeMessage.SubscribeAccounts subscribe) {
+            feeds.onSubscribe(session, subscribe);
+        } else if (message instanceof NodeMessage.ChangeAccounts change) {
+            feeds.onChange(session, change);
+        } else if (message instanceof NodeMessage.GetEnd question) {
+            feeds.onGetEnd(session, question);
         } else if (message instanceof NodeMessage.Watch) {
             session.watching = true;
             session.send(announced);

@@ -45,7 +45,7 @@ final class NodeMetrics {
         }
         for (Session session : sessions) {
             out.add(Metric.CONNECTIONS, session.scope(), 1);
-            out.add(Metric.QUEUE_ITEMS, "subscriptions", session.feeds.size());
+            out.add(Metric.QUEUE_ITEMS, "subscriptions", session.feeds.size() + session.accountFeeds.size());
             out.add(Metric.QUEUE_ITEMS, "held_batches", session.batches.size());
             out.add(Metric.QUEUE_BYTES, "unanswered", session.unansweredBytes);
             out.add(Metric.QUEUE_BYTES, "to_clients", session.link.queuedBytes());

@@ -5,6 +5,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Writer;
+import io.kestrel.stream.AccountFeed;
 import io.kestrel.stream.Feed;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +20,7 @@ final class Session {
 
     final Link link;
     final Map<Long, Feed> feeds = new LinkedHashMap<>();
+    final Map<Long, AccountFeed> accountFeeds = new LinkedHashMap<>();
 
     /** A gateway's batches that are waiting for room in the log. */
     final Deque<DirectBuffer> batches = new ArrayDeque<>();

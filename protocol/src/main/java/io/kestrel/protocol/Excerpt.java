@@ -3,8 +3,9 @@ package io.kestrel.protocol;
 import org.agrona.DirectBuffer;
 
 /**
- * The results in one range of a stream that concern one order-management group, unchanged and in order. Their
- * {@link Addressees} lead from the group's previous result to {@code lastPickedId}, unless one has been left out.
+ * The messages in one range of a stream that concern one reader, unchanged and in order. If one has been left out, the
+ * reader finds a gap: results' {@link Addressees} lead from an order-management group's previous result to
+ * {@code lastPickedId}, and an account's reports are numbered.
  *
  * @param after with {@code last}, the range, in the IDs and checksums of the whole stream
  * @param lastPickedId 0 if there are no messages

@@ -27,11 +27,30 @@ public final class GroupLink {
         void onMessage(NodeMessage message);
     }
 
+    /** Hears every member, leading or not. */
+    public interface Members {
+        void onOpen(Link member);
+
+        /** Buffers in the message are valid only during this call. */
+        void onMessage(Link member, NodeMessage message);
+
+        void onClose(Link member);
+    }
+
+    private static final Listener NOBODY = new Listener() {
+        @Override
+        public void onLeaderChange() {}
+
+        @Override
+        public void onMessage(NodeMessage message) {}
+    };
+
     private final Platform platform;
     private final Key key;
     private final Listener listener;
     private final Writer out = new Writer();
     private final Map<Member, Standby> standbys = new LinkedHashMap<>();
+    private @Nullable Members everyone;
     private @Nullable Link leader;
     private long term;
 
@@ -40,6 +59,17 @@ public final class GroupLink {
         this.key = key;
         this.listener = listener;
         members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
+    }
+
+    /** For a reader that chooses among the members itself. */
+    public static GroupLink toAll(Platform platform, List<Member> members, Key key, Members listener) {
+        GroupLink group = new GroupLink(platform, members, key, NOBODY);
+        group.everyone = listener;
+        return group;
+    }
+
+    public boolean isLeader(Link member) {
+        return member.equals(leader);
     }
 
     public void poll(long nowNs) {
@@ -81,7 +111,7 @@ public final class GroupLink {
         leader = null;
     }
 
-    private void send(Link link, NodeMessage message) {
+    public void send(Link link, NodeMessage message) {
         link.send(NodeMessage.CODEC.write(message, out.clear()).view());
     }
 
@@ -147,6 +177,9 @@ public final class GroupLink {
             heardNs = platform.nanoTime();
             probedNs = heardNs;
             send(link, new NodeMessage.Watch());
+            if (everyone != null) {
+                everyone.onOpen(link);
+            }
         }
 
         @Override
@@ -162,6 +195,8 @@ public final class GroupLink {
                     adopt(claim.members());
                 }
                 onLeadership(link, claim);
+            } else if (everyone != null) {
+                everyone.onMessage(link, message);
             } else if (link.equals(leader)) {
                 listener.onMessage(message);
             }
@@ -171,6 +206,9 @@ public final class GroupLink {
         public void onClose(Link link, String cause) {
             if (link.equals(leader)) {
                 follow(null);
+            }
+            if (everyone != null) {
+                everyone.onClose(link);
             }
         }
     }

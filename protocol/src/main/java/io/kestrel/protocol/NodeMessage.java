@@ -64,6 +64,35 @@ public sealed interface NodeMessage {
     @Tag(61)
     record Picked(long subscription, Excerpt excerpt) implements NodeMessage {}
 
+    /**
+     * Follows a reports stream, but is sent only these accounts' reports, as {@link Picked}. In its excerpts each report
+     * comes after a number: how far its ID lies beyond the previous report's, or beyond the start of the range. Any node
+     * that is not recovering serves this, whether or not it leads, and waits if it has yet to reach {@code afterId}.
+     */
+    @Tag(63)
+    record SubscribeAccounts(long subscription, String stream, long afterId, List<Integer> accounts)
+            implements NodeMessage {
+        public Subscribe whole() {
+            return new Subscribe(subscription, stream, afterId, Long.MAX_VALUE);
+        }
+    }
+
+    /** Answered with {@link AccountsChanged}. */
+    @Tag(64)
+    record ChangeAccounts(long subscription, List<Integer> added, List<Integer> removed) implements NodeMessage {}
+
+    /** The oldest unanswered change holds for every report that is committed from now on. */
+    @Tag(65)
+    record AccountsChanged(long subscription) implements NodeMessage {}
+
+    /** Any node answers with {@link End}. */
+    @Tag(66)
+    record GetEnd(String stream) implements NodeMessage {}
+
+    /** The last ID that the node would serve now. Zero while it is recovering. */
+    @Tag(67)
+    record End(long lastId) implements NodeMessage {}
+
     /** The reader has dealt with this many bytes of messages since it subscribed. */
     @Tag(42)
     record Credit(long subscription, long bytes) implements NodeMessage {}
@@ -98,7 +127,7 @@ public sealed interface NodeMessage {
         public static final int WINDOW_BYTES = 512 << 10;
     }
 
-    /** The oldest unconfirmed batch, of this size, has been applied. */
+    /** The oldest unconfirmed batches, of this size in all, have been applied. */
     @Tag(49)
     record Submitted(int bytes) implements NodeMessage {}
 

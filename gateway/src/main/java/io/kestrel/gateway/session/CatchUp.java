@@ -1,17 +1,13 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
-import io.kestrel.client.Subscription;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Block;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -30,18 +26,18 @@ final class CatchUp {
 
     private final Platform platform;
     private final ReportFeed feed;
-    private final Supplier<Subscription> subscriptions;
+    private final ReportSource source;
     private final Set<Delivery> waiting = new LinkedHashSet<>();
     private final List<Scan> scans = new ArrayList<>();
-    private final ReportReader reports = new ReportReader();
+
     private long startedNs;
     private long started;
     private long trimmedId;
 
-    CatchUp(Platform platform, ReportFeed feed, Supplier<Subscription> subscriptions) {
+    CatchUp(Platform platform, ReportFeed feed, ReportSource source) {
         this.platform = platform;
         this.feed = feed;
-        this.subscriptions = subscriptions;
+        this.source = source;
         this.startedNs = platform.nanoTime() - LONG_SCAN_NS;
     }
 
@@ -64,13 +60,13 @@ final class CatchUp {
 
     void remove(Delivery delivery) {
         waiting.remove(delivery);
-        scans.forEach(scan -> scan.members.remove(delivery.account(), delivery));
+        scans.forEach(scan -> scan.release(delivery));
     }
 
     void poll(long nowNs) {
         boolean running = false;
         for (int i = 0; i < scans.size(); i++) {
-            running |= scans.get(i).poll(nowNs);
+            running |= scans.get(i).poll();
         }
         if (!waiting.isEmpty() && nowNs - startedNs >= (running ? LONG_SCAN_NS : GAP_NS)) {
             startedNs = nowNs;
@@ -83,7 +79,7 @@ final class CatchUp {
 
     private Optional<Scan> idleScan() {
         if (scans.size() < MAX_SCANS && scans.stream().allMatch(scan -> scan.running)) {
-            scans.add(new Scan(subscriptions.get()));
+            scans.add(new Scan());
         }
         return scans.stream().filter(scan -> !scan.running).findFirst();
     }
@@ -102,40 +98,46 @@ final class CatchUp {
         return Math.max(delivery.streamId(), trimmedId);
     }
 
-    private final class Scan implements Subscription.Sink {
-        private final Subscription subscription;
+    private final class Scan implements Reading.Sink {
+        private final Reading reading = source.newReading(this);
         private final Int2ObjectHashMap<Delivery> members = new Int2ObjectHashMap<>();
         private boolean running;
         private long lastId;
         private long reviewAtId;
-
-        Scan(Subscription subscription) {
-            this.subscription = subscription;
-        }
 
         void start(long afterId) {
             started++;
             running = true;
             lastId = afterId;
             takeWaiting();
-            subscription.read(Chain.after(afterId), this);
+
             review();
         }
 
         void takeWaiting() {
-            waiting.removeIf(delivery -> {
+            boolean taken = waiting.removeIf(delivery -> {
                 long aheadIds = cursorOf(delivery) - lastId;
                 if (aheadIds < 0 || aheadIds > NEAR_IDS) {
                     return false;
                 }
                 members.put(delivery.account(), delivery);
+                reading.add(delivery.account());
                 return true;
             });
+            if (taken) {
+                // What is already on its way was picked without the new members.
+                reading.start(lastId);
+            }
             reviewAtId = feed.lastId();
         }
 
-        boolean poll(long nowNs) {
-            subscription.poll(nowNs);
+        void release(Delivery member) {
+            if (members.remove(member.account(), member)) {
+                reading.remove(member.account());
+            }
+        }
+
+        boolean poll() {
             if (running && lastId >= reviewAtId) {
                 review();
             }
@@ -144,15 +146,14 @@ final class CatchUp {
         }
 
         @Override
-        public void onBlock(Block block) {
-            for (reports.wrap(block); reports.next(); ) {
+        public void onReports(ReportReader reports) {
+            while (reports.next()) {
                 Delivery member = members.get(reports.account());
                 if (member != null && !member.onScanned(reports)) {
-                    members.remove(reports.account());
+                    release(member);
                 }
             }
-            lastId = block.last().id();
-            subscription.credit(block.messages().capacity());
+            lastId = reading.lastId();
             stopIfDone();
         }
 
@@ -165,8 +166,10 @@ final class CatchUp {
                 platform.log("a scan for missed reports failed: " + cause.getMessage());
             }
             running = false;
-            members.values().forEach(waiting::add);
-            members.clear();
+            for (Delivery member : new ArrayList<>(members.values())) {
+                release(member);
+                waiting.add(member);
+            }
         }
 
         /** Lets go of the members whose reports should all have come by now. */
@@ -174,7 +177,7 @@ final class CatchUp {
             reviewAtId = feed.lastId();
             for (Delivery member : new ArrayList<>(members.values())) {
                 if (member.latestId() <= lastId) {
-                    members.remove(member.account());
+                    release(member);
                     member.onNotFound();
                 }
             }
@@ -183,7 +186,7 @@ final class CatchUp {
         private void stopIfDone() {
             if (running && members.isEmpty()) {
                 running = false;
-                subscription.release();
+                reading.stop();
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.kestrel.gateway.session;
 
 import io.kestrel.client.Caller;
-import io.kestrel.client.Subscription;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -13,7 +12,6 @@ import io.kestrel.protocol.Submission;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** Everything that one loop has to do with one order-management group. No part of it waits for another group. */
@@ -30,6 +28,7 @@ final class OmsGroup {
 
     private final String name;
     private final Caller caller;
+    private final ReportSource source;
     private final long leaseId;
     private int leaseHolders;
     private long leasedNs;
@@ -38,12 +37,12 @@ final class OmsGroup {
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
         this.name = "oms-" + number;
         List<Member> members = config.members(name);
-        Supplier<Subscription> reports = () -> new Subscription(platform, members, nodeKey, Streams.reports(number));
+        this.source = new ReportSource(platform, members, nodeKey, Streams.reports(number));
         this.caller = new Caller(platform, members, nodeKey);
         this.submitter =
                 new Submitter(platform, members, nodeKey, config.tuning().logSegmentBytes());
-        this.feed = new ReportFeed(platform, this, reports.get());
-        this.catchUp = new CatchUp(platform, feed, reports);
+        this.feed = new ReportFeed(platform, this, source);
+        this.catchUp = new CatchUp(platform, feed, source);
         this.leaseId = platform.random().nextLong();
         this.ledNs = platform.nanoTime();
         this.leasedNs = ledNs;
@@ -82,6 +81,7 @@ final class OmsGroup {
         caller.poll(nowNs);
         feed.poll(nowNs);
         catchUp.poll(nowNs);
+        source.poll(nowNs);
         if (submitter.hasLeader()) {
             ledNs = nowNs;
         } else if (nowNs - ledNs > LEADERLESS_NS) {

@@ -1,21 +1,17 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.Subscription;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Block;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Follows a group's reports stream while this loop serves any of its accounts, and hands each report to its session. */
-final class ReportFeed implements Subscription.Sink {
+/** Follows the reports of the accounts that this loop serves in one group, and hands each to its session. */
+final class ReportFeed implements Reading.Sink {
     private static final long LINGER_NS = 10_000_000_000L;
     private static final int MAX_SESSIONS_PER_ACCOUNT = 16;
 
@@ -27,19 +23,18 @@ final class ReportFeed implements Subscription.Sink {
 
     private final Platform platform;
     private final OmsGroup group;
-    private final Subscription subscription;
+    private final Reading reading;
     /** The newest of each account's sessions, which leads to the older. Only one of them is ever logged on. */
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
 
-    private final ReportReader reports = new ReportReader();
     private State state = State.IDLE;
     private long lastId;
     private long usedNs;
 
-    ReportFeed(Platform platform, OmsGroup group, Subscription subscription) {
+    ReportFeed(Platform platform, OmsGroup group, ReportSource source) {
         this.platform = platform;
         this.group = group;
-        this.subscription = subscription;
+        this.reading = source.newReading(this);
     }
 
     /** Every report through this ID has been handed over. */
@@ -55,9 +50,9 @@ final class ReportFeed implements Subscription.Sink {
         }
         session.older = newest;
         sessions.put(session.account(), session);
-        if (state == State.FOLLOWING) {
-            session.logIn();
-        } else if (state == State.IDLE) {
+        reading.add(session.account());
+        reading.whenPicked(session::logIn);
+        if (state == State.IDLE) {
             state = State.FINDING_TAIL;
             group.call(new OmsCall.GetVenue(), this::follow);
         }
@@ -73,6 +68,7 @@ final class ReportFeed implements Subscription.Sink {
         if (session.equals(sessions.get(session.account()))) {
             if (session.older == null) {
                 sessions.remove(session.account());
+                reading.remove(session.account());
             } else {
                 sessions.put(session.account(), session.older);
             }
@@ -84,23 +80,24 @@ final class ReportFeed implements Subscription.Sink {
     }
 
     void poll(long nowNs) {
-        subscription.poll(nowNs);
+
         if (!sessions.isEmpty()) {
             usedNs = nowNs;
         } else if (state == State.FOLLOWING && nowNs - usedNs > LINGER_NS) {
             state = State.IDLE;
-            subscription.release();
+            reading.stop();
         }
     }
 
     @Override
-    public void onBlock(Block block) {
-        for (reports.wrap(block); reports.next(); lastId = reports.id()) {
+    public void onReports(ReportReader reports) {
+        while (reports.next()) {
+            lastId = reports.id() - 1;
             for (Session session = sessions.get(reports.account()); session != null; session = session.older) {
                 session.onReport(reports);
             }
         }
-        subscription.credit(block.messages().capacity());
+        lastId = reading.lastId();
     }
 
     @Override
@@ -115,18 +112,16 @@ final class ReportFeed implements Subscription.Sink {
             state = State.FOLLOWING;
             lastId = venue.lastReportId();
             usedNs = platform.nanoTime();
-            subscription.read(Chain.after(lastId), this);
-            all().forEach(Session::logIn);
+            reading.start(lastId);
         } else {
             onFailure(new KestrelException("cannot find the end of the reports stream: " + reply));
         }
     }
 
-    /** Each account's oldest first, so that its newest logon wins. */
     private List<Session> all() {
         List<Session> all = new ArrayList<>();
         sessions.values().forEach(newest -> all.addAll(chainOf(newest)));
-        Collections.reverse(all);
+
         return all;
     }
 

@@ -1,10 +1,10 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 
-/** Steps through a block of reports. Most are for other gateways' accounts, so it decodes no more than it is asked. */
+/** Steps through the reports that were picked for this loop's accounts. */
 final class ReportReader {
     private final Reader block = new Reader();
     private final Reader message = new Reader();
@@ -14,16 +14,17 @@ final class ReportReader {
     private int start;
     private int length;
 
-    void wrap(Block reports) {
+    void wrap(Excerpt reports) {
         block.wrap(reports.messages());
         id = reports.after().id();
     }
 
     boolean next() {
-        if (!block.nextMessage(message)) {
+        if (block.remaining() == 0) {
             return false;
         }
-        id++;
+        id += block.varint();
+        block.nextMessage(message);
         start = message.position();
         length = message.remaining();
         account = message.count();

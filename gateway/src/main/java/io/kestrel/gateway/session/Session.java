@@ -198,8 +198,10 @@ public final class Session {
     }
 
     void logIn() {
-        loginSent = true;
-        requireNonNull(group).logIn(account, logon.token(), identity.serial(), options);
+        if (!closed) {
+            loginSent = true;
+            requireNonNull(group).logIn(account, logon.token(), identity.serial(), options);
+        }
     }
 
     /** Calls the account's group. The answer does not come if the session closes first. */

@@ -101,10 +101,13 @@ final class Submitter implements GroupLink.Listener {
             throw new IllegalStateException("order management rejects this gateway's batches: " + rejected.cause());
         }
         if (message instanceof NodeMessage.Submitted submitted) {
-            NodeMessage.Submit oldest = unconfirmed.poll();
-            int bytes = oldest == null ? 0 : oldest.batch().capacity();
+            int bytes = 0;
+            while (bytes < submitted.bytes() && !unconfirmed.isEmpty()) {
+                bytes += unconfirmed.remove().batch().capacity();
+            }
             if (bytes != submitted.bytes()) {
-                throw new IllegalStateException("a batch of " + bytes + " bytes was confirmed as " + submitted.bytes());
+                throw new IllegalStateException(
+                        "batches of " + bytes + " bytes were confirmed as " + submitted.bytes());
             }
             unconfirmedBytes -= bytes;
         }

@@ -84,6 +84,8 @@ public final class Wiretap {
                     new Reading(subscribe.stream(), subscribe.afterId(), subscribe.lastId()));
         } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
             check(link, subscribe.whole());
+        } else if (message instanceof NodeMessage.SubscribeAccounts subscribe) {
+            check(link, subscribe.whole());
         } else if (message instanceof NodeMessage.Picked picked) {
             Excerpt excerpt = picked.excerpt();
             StreamRecord stream =

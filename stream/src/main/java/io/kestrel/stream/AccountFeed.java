@@ -1,0 +1,153 @@
+package io.kestrel.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Writer;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one {@link NodeMessage.SubscribeAccounts} with what a {@link ReportSorter} picks for it. */
+public final class AccountFeed {
+    /** How often a reader with no reports of its own is told how far the stream has come. */
+    private static final long PROGRESS_NS = 5_000_000;
+
+    private final ReportSorter sorter;
+    private final MessageBuffer buffer;
+    private final long subscription;
+    private final Consumer<NodeMessage> reader;
+    private final IntHashSet accounts = new IntHashSet();
+    private final Writer picked = new Writer();
+
+    /** Its own place, while that is not the sorter's. */
+    private @Nullable Cursor cursor;
+
+    /** The range that has been sorted and not yet sent, if there is one. */
+    private @Nullable Position after;
+
+    private @Nullable Position last;
+    private long lastPickedId;
+    private long sentId;
+    private long sentNs;
+    private long sentBytes;
+    private long creditedBytes;
+
+    AccountFeed(
+            ReportSorter sorter,
+            MessageBuffer buffer,
+            NodeMessage.SubscribeAccounts request,
+            Consumer<NodeMessage> reader) {
+        this.sorter = sorter;
+        this.buffer = buffer;
+        this.subscription = request.subscription();
+        this.reader = reader;
+        this.sentId = request.afterId();
+        fallBehind();
+    }
+
+    public void change(NodeMessage.ChangeAccounts change) {
+        for (int account : change.removed()) {
+            if (accounts.remove(account)) {
+                sorter.remove(account, this);
+            }
+        }
+        change.added().forEach(this::want);
+        reader.accept(new NodeMessage.AccountsChanged(subscription));
+    }
+
+    public void credit(long bytes) {
+        creditedBytes = Math.max(creditedBytes, Math.min(bytes, sentBytes));
+    }
+
+    public void close() {
+        accounts.forEachInt(account -> sorter.remove(account, this));
+        accounts.clear();
+        sorter.forget(this);
+    }
+
+    void want(int account) {
+        if (accounts.add(account)) {
+            sorter.add(account, this);
+        }
+    }
+
+    boolean isBehind() {
+        return cursor != null;
+    }
+
+    /** Leaves the shared pass, and will sort again whatever has not been sent. */
+    void fallBehind() {
+        cursor = new Cursor(buffer, sentId);
+        after = null;
+        picked.clear();
+    }
+
+    /** The next block for a pass of its own, if it needs one and has room. It ends if that block has been trimmed. */
+    @Nullable
+    Block nextBehind(long headId, int maxBytes) {
+        if (cursor != null && cursor.isTrimmed()) {
+            close();
+            reader.accept(new NodeMessage.Unavailable(
+                    subscription, NodeMessage.Absence.TRIMMED, buffer.trimmedId(), buffer.lastId()));
+            return null;
+        }
+        return cursor != null && hasRoom() ? cursor.next(headId, maxBytes) : null;
+    }
+
+    void joinAt(long headId) {
+        if (cursor != null && cursor.id() == headId && hasRoom()) {
+            cursor = null;
+        }
+    }
+
+    void cover(Block block) {
+        if (after == null) {
+            after = block.after();
+            lastPickedId = after.id();
+        }
+        last = block.last();
+    }
+
+    void pick(long id, DirectBuffer messages, int offset, int length) {
+        picked.varint(id - lastPickedId).bytes(messages, offset, length);
+        lastPickedId = id;
+    }
+
+    /** Returns whether it sent anything. */
+    boolean sendIfDue(long nowNs) {
+        boolean due = after != null && (picked.length() > 0 || sentBytes == 0 || nowNs - sentNs >= PROGRESS_NS);
+        if (due) {
+            send(nowNs);
+        }
+        return due;
+    }
+
+    void send(long nowNs) {
+        DirectBuffer messages = picked.view();
+        Excerpt excerpt = new Excerpt(
+                requireNonNull(after),
+                requireNonNull(last),
+                messages.capacity() > 0 ? lastPickedId : 0,
+                Checksum.extend(0, messages),
+                messages);
+        sentBytes += excerpt.windowBytes();
+        sentId = last.id();
+        sentNs = nowNs;
+        reader.accept(new NodeMessage.Picked(subscription, excerpt));
+        after = null;
+        picked.clear();
+        if (!hasRoom() && cursor == null) {
+            fallBehind();
+        }
+    }
+
+    private boolean hasRoom() {
+        return sentBytes - creditedBytes < NodeMessage.Subscribe.WINDOW_BYTES;
+    }
+}

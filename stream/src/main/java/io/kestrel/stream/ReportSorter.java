@@ -1,0 +1,155 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals a reports stream out to gateways by account. One pass serves all who are up to date, and sends are rationed, so
+ * the node's work does not grow with their number. A feed that is behind has a pass of its own until it has caught up.
+ */
+public final class ReportSorter {
+    private static final int BLOCK_BYTES = 128 << 10;
+
+    /** A send takes up to 10 us, so sending takes at most a fifth of the loop. */
+    private static final long NS_PER_SEND = 50_000;
+
+    /** So much of the ration can be saved up, and so a quiet venue's reports never wait for it. */
+    private static final long SAVED_NS = 40 * NS_PER_SEND;
+
+    private final MessageBuffer buffer;
+    private final List<AccountFeed> feeds = new ArrayList<>();
+
+    /** One of the feeds that want each account. */
+    private final Int2ObjectHashMap<AccountFeed> byAccount = new Int2ObjectHashMap<>();
+
+    /** The others, of which there are few: scans, and gateways that a trader has just left. */
+    private final Int2ObjectHashMap<List<AccountFeed>> othersByAccount = new Int2ObjectHashMap<>();
+
+    private final Reader reports = new Reader();
+    private final Reader report = new Reader();
+    private Cursor head;
+    private long nextSendNs;
+
+    public ReportSorter(MessageBuffer buffer, long nowNs) {
+        this.buffer = buffer;
+        this.head = new Cursor(buffer, buffer.lastId());
+        this.nextSendNs = nowNs;
+    }
+
+    public AccountFeed open(NodeMessage.SubscribeAccounts request, Consumer<NodeMessage> reader) {
+        if (feeds.isEmpty()) {
+            head = new Cursor(buffer, buffer.lastId());
+        }
+        AccountFeed feed = new AccountFeed(this, buffer, request, reader);
+        feeds.add(feed);
+        request.accounts().forEach(feed::want);
+        return feed;
+    }
+
+    /** Returns whether more could be sent at once. */
+    public boolean poll(long nowNs) {
+        if (feeds.isEmpty()) {
+            return false;
+        }
+        if (head.isTrimmed() || head.isAtHole()) {
+            // An installed snapshot has moved the buffer on.
+            feeds.forEach(AccountFeed::fallBehind);
+            head = new Cursor(buffer, buffer.lastId());
+        }
+        boolean more = false;
+        for (int i = feeds.size() - 1; i >= 0; i--) {
+            more |= catchUp(feeds.get(i), nowNs);
+        }
+        if (nowNs - nextSendNs < 0) {
+            return more;
+        }
+        Block block = head.next(Long.MAX_VALUE, BLOCK_BYTES);
+        if (block != null) {
+            sort(block, null);
+        }
+        int sends = 0;
+        for (int i = 0; i < feeds.size(); i++) {
+            sends += feeds.get(i).sendIfDue(nowNs) ? 1 : 0;
+        }
+        if (block != null && head.id() < buffer.lastId()) {
+            return true;
+        }
+        nextSendNs = nowNs + Math.max(nextSendNs - nowNs, -SAVED_NS) + sends * NS_PER_SEND;
+        return more;
+    }
+
+    void add(int account, AccountFeed feed) {
+        if (byAccount.containsKey(account)) {
+            othersByAccount
+                    .computeIfAbsent(account, (int first) -> new ArrayList<>())
+                    .add(feed);
+        } else {
+            byAccount.put(account, feed);
+        }
+    }
+
+    void remove(int account, AccountFeed feed) {
+        List<AccountFeed> others = othersByAccount.get(account);
+        if (others == null) {
+            byAccount.remove(account);
+            return;
+        }
+        if (!others.remove(feed)) {
+            byAccount.put(account, others.remove(0));
+        }
+        if (others.isEmpty()) {
+            othersByAccount.remove(account);
+        }
+    }
+
+    void forget(AccountFeed feed) {
+        feeds.remove(feed);
+    }
+
+    private boolean catchUp(AccountFeed feed, long nowNs) {
+        Block block = feed.nextBehind(head.id(), BLOCK_BYTES);
+        if (block != null) {
+            sort(block, feed);
+            feed.send(nowNs);
+        }
+        feed.joinAt(head.id());
+        return block != null;
+    }
+
+    /** Sorts for one feed that is behind, or else for all that are not. */
+    private void sort(Block block, @Nullable AccountFeed behind) {
+        for (int i = 0; i < feeds.size(); i++) {
+            if (takesPart(feeds.get(i), behind)) {
+                feeds.get(i).cover(block);
+            }
+        }
+        boolean shared = !othersByAccount.isEmpty();
+        reports.wrap(block.messages());
+        for (long id = block.after().id() + 1; reports.remaining() > 0; id++) {
+            int start = reports.position();
+            reports.nextMessage(report);
+            int account = report.count();
+            int length = reports.position() - start;
+            AccountFeed feed = byAccount.get(account);
+            if (feed != null && takesPart(feed, behind)) {
+                feed.pick(id, block.messages(), start, length);
+            }
+            List<AccountFeed> others = shared ? othersByAccount.get(account) : null;
+            for (int i = 0; others != null && i < others.size(); i++) {
+                if (takesPart(others.get(i), behind)) {
+                    others.get(i).pick(id, block.messages(), start, length);
+                }
+            }
+        }
+    }
+
+    private static boolean takesPart(AccountFeed feed, @Nullable AccountFeed behind) {
+        return behind == null ? !feed.isBehind() : feed.equals(behind);
+    }
+}
