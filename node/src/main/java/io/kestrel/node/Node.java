@@ -48,6 +48,9 @@ public final class Node implements Link.Listener {
     private final Feeds feeds;
     private final Upkeep upkeep;
     private final Repairer repairer;
+    /** Gateways read reports from followers. */
+    private final boolean sharesCommits;
+
     private final Writer out = new Writer();
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
     private NodeMessage.Leadership announced = new NodeMessage.Leadership(0, false, List.of());
@@ -73,6 +76,7 @@ public final class Node implements Link.Listener {
         buffers.adoptFiles();
         parts = new Parts(platform, config, settings.group(), buffers, host, replica, proposer);
         routes = new Routes(parts, new BuiltInBus(platform, config, key), bus);
+        sharesCommits = parts.kind().equals("oms");
         valve = new Valve(parts, routes);
         requests = new Requests(parts, routes, valve);
         feeds = new Feeds(parts);
@@ -153,6 +157,9 @@ public final class Node implements Link.Listener {
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);
+        if (sharesCommits) {
+            replica.shareCommit(nowNs);
+        }
         noticeLeadership();
         parts.buffers().poll(nowNs);
         repairer.poll(nowNs);

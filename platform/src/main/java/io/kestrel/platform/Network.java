@@ -10,4 +10,7 @@ public interface Network {
      * {@code onClose}. Frames of up to {@link Link#MAX_FRAME_BYTES} are accepted.
      */
     Link connect(Address address, Key key, Link.Listener listener);
+
+    /** Lets the frames sent so far leave now, ahead of the rest of this duty cycle. */
+    default void flush() {}
 }

@@ -53,7 +53,7 @@ final class Follower implements Role {
     }
 
     @Override
-    public void poll(long nowNs) {
+    public void forward(long nowNs) {
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
         if (link != null && (ackDue || syncedIndex > ackedIndex)) {
             ackDue = false;
@@ -63,6 +63,11 @@ final class Follower implements Role {
                     new PeerMessage.Ack(
                             store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
         }
+    }
+
+    @Override
+    public void poll(long nowNs) {
+        forward(nowNs);
         if (nowNs - campaignNs >= 0) {
             replica.installer.abandon();
             if (replica.canCampaign(nowNs)) {
@@ -84,6 +89,10 @@ final class Follower implements Role {
             link = null;
             campaignNs = replica.platform.nanoTime() + turnNs();
         }
+    }
+
+    void onCommit(long index) {
+        replica.applier.commit(Math.min(index, verifiedIndex));
     }
 
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {

@@ -102,15 +102,26 @@ final class Leader implements Role {
         if (roundWanted) {
             round++;
         }
-        sending = false;
-        for (Progress follower : followers.values()) {
-            sending |= follower.sendEntries(round);
-        }
+        forward(nowNs);
         if (roundWanted || nowNs - nextHeartbeatNs >= 0) {
             nextHeartbeatNs = nowNs + replica.settings.heartbeatNs();
             followers.values().forEach(follower -> follower.sendHeartbeat(round));
         }
         handOver(nowNs);
+    }
+
+    @Override
+    public void forward(long nowNs) {
+        sending = false;
+        for (Progress follower : followers.values()) {
+            sending |= follower.sendEntries(round, nowNs);
+        }
+    }
+
+    void shareCommit(long nowNs) {
+        if (replica.applier.commitIndex() == log.lastIndex()) {
+            followers.values().forEach(follower -> follower.sendCommit(nowNs));
+        }
     }
 
     @Override
@@ -242,6 +253,9 @@ final class Leader implements Role {
         }
         if (best > before && best >= firstIndex) {
             replica.applier.commit(best);
+            for (Progress follower : followers.values()) {
+                follower.spare = follower.syncedIndex < best;
+            }
             if (before < firstIndex) {
                 // The followers' digests are all that this node now waits for.
                 nextHeartbeatNs = nowNs;

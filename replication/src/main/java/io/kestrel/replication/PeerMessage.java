@@ -78,6 +78,10 @@ public sealed interface PeerMessage {
     @Tag(13)
     record Ping(boolean isReply) implements PeerMessage {}
 
+    /** The leader's commit index, between heartbeats. It gets no answer. */
+    @Tag(14)
+    record Commit(long term, long index) implements PeerMessage {}
+
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}
 }

@@ -8,6 +8,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Progress {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int UNSYNCED_BYTES = 16 << 20;
+    /** Under load a spare follower gets entries this often, which also bounds the cost of another's stall. */
+    private static final long SPARE_EVERY_NS = 2_000_000;
+    /** This many sends in a row are not yet load. */
+    private static final int SPARE_BURST = 8;
+
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     final String name;
@@ -22,10 +27,15 @@ final class Progress {
     /** The incarnation that took part in this leader's unanimous election, or 0. */
     long vouched;
 
+    /** Whether the last commit did without it. Larger batches then save it, the leader and a shared disk work. */
+    boolean spare;
+
     private final Replica replica;
     private final Log log;
     private long sentIndex;
     private long attempt;
+    private long toldCommitIndex;
+    private long spareTurnNs;
 
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
@@ -37,6 +47,7 @@ final class Progress {
         this.sentIndex = sentIndex;
         this.windowStart = sentIndex;
         this.heardNs = heardNs;
+        this.spareTurnNs = heardNs;
     }
 
     /** Whether its silence or its answers say anything about this leader's majority. */
@@ -78,11 +89,12 @@ final class Progress {
     }
 
     /** Sends what the follower lacks, as far as its link and its disk keep up. Returns whether more could go. */
-    boolean sendEntries(long leaderRound) {
+    boolean sendEntries(long leaderRound, long nowNs) {
         Link link = replica.peers.link(name);
         if (link == null
                 || needsSnapshot()
                 || sentIndex == log.lastIndex()
+                || (isResting(nowNs) && log.bytesAfter(sentIndex) < BATCH_BYTES)
                 || link.queuedBytes() > BATCH_BYTES
                 || log.position(sentIndex) - log.position(Math.max(syncedIndex, windowStart)) > UNSYNCED_BYTES) {
             return false;
@@ -90,7 +102,15 @@ final class Progress {
         Log.Slice slice = log.sliceAfter(sentIndex, BATCH_BYTES);
         send(leaderRound, slice.salt(), slice.entries());
         sentIndex = slice.lastIndex();
+        takeTurn(nowNs);
         return sentIndex < log.lastIndex();
+    }
+
+    void sendCommit(long nowNs) {
+        if (toldCommitIndex < sentIndex && !isResting(nowNs)) {
+            toldCommitIndex = replica.applier.commitIndex();
+            replica.peers.tell(name, new PeerMessage.Commit(replica.store.term(), toldCommitIndex));
+        }
     }
 
     void sendHeartbeat(long leaderRound) {
@@ -105,12 +125,22 @@ final class Progress {
         }
     }
 
+    private boolean isResting(long nowNs) {
+        return spare && nowNs - spareTurnNs < 0;
+    }
+
+    private void takeTurn(long nowNs) {
+        spareTurnNs =
+                nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * SPARE_EVERY_NS)) + SPARE_EVERY_NS;
+    }
+
     private boolean needsSnapshot() {
         return sentIndex < log.baseIndex();
     }
 
     private void send(long leaderRound, int salt, DirectBuffer entries) {
         long commitIndex = replica.applier.commitIndex();
+        toldCommitIndex = commitIndex;
         // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
         // it has forgotten can still matter. A unanimous election proves the same.
         boolean admit = admitIndex > 0 && (commitIndex >= admitIndex || standing.incarnation() == vouched);

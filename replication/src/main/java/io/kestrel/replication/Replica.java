@@ -77,7 +77,7 @@ public final class Replica {
         StoreLoader.format(settings, disk, pad);
     }
 
-    /** The first half of a cycle: commits and applies. Returns whether work is left. */
+    /** The first half of a cycle: passes on what has arrived, commits and applies. Returns whether work is left. */
     public boolean receive(long nowNs) {
         if (agreement.contradictedIndex() > 0) {
             stopDiverged();
@@ -90,6 +90,12 @@ public final class Replica {
         peers.poll(nowNs);
         if (role instanceof Leader leader) {
             leader.commit(nowNs);
+        }
+        if (!stopping) {
+            // The disk and the peers then work on what has arrived while this node applies.
+            store.flush();
+            role.forward(nowNs);
+            platform.network().flush();
         }
         boolean more = applier.run();
         if (role instanceof Leader leader && leader.isReady()) {
@@ -112,6 +118,13 @@ public final class Replica {
         store.flush();
         applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
         return role instanceof Leader leader && leader.isSending();
+    }
+
+    /** Tells followers of a commit that no further entry will bring them. For a group whose followers have readers. */
+    public void shareCommit(long nowNs) {
+        if (role instanceof Leader leader) {
+            leader.shareCommit(nowNs);
+        }
     }
 
     /** Takes a frame from a link that a peer opened. */
@@ -280,6 +293,10 @@ public final class Replica {
         if (message instanceof PeerMessage.Append append) {
             if (accept(link, append.term())) {
                 ((Follower) role).onAppend(from, link, append);
+            }
+        } else if (message instanceof PeerMessage.Commit commit) {
+            if (commit.term() == term() && role instanceof Follower follower) {
+                follower.onCommit(commit.index());
             }
         } else if (message instanceof PeerMessage.Ack ack) {
             if (observe(ack.term()) && role instanceof Leader leader) {

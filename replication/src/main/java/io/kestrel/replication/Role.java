@@ -4,6 +4,9 @@ package io.kestrel.replication;
 sealed interface Role permits Follower, Candidate, Leader {
     void poll(long nowNs);
 
+    /** Sends what a commit is waiting for: new entries, or word that they are synced. */
+    default void forward(long nowNs) {}
+
     /** This process has not run for a while. Its peers may have been held up by the same cause, so they get time to speak. */
     default void onStall(long nowNs) {}
 }

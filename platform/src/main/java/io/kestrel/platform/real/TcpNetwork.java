@@ -70,6 +70,11 @@ final class TcpNetwork implements Network {
         return link;
     }
 
+    @Override
+    public void flush() {
+        flush(false);
+    }
+
     long handshakeMs() {
         return host.handshakeMs();
     }
