@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Generations;
 import io.kestrel.state.Fields;
+import io.kestrel.state.IntArray;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -56,7 +57,7 @@ final class Accounts {
     /** Nobody has logged in since a restore, so the stored login may not be the latest. */
     static final int RESTORED = 8;
 
-    private final LongArray slots;
+    private final IntArray slots;
     private final Pool hot;
     private final Pool details;
     /** For each range, its first account, its last and its stride. */
@@ -66,7 +67,7 @@ final class Accounts {
     private final LongArray reportsStart;
 
     Accounts(Memory memory) {
-        slots = memory.array(1);
+        slots = new IntArray(memory, 1);
         hot = new Pool(memory, HOT_FIELDS);
         details = new Pool(memory, DETAIL_FIELDS);
         ranges = memory.array(0);
@@ -115,9 +116,7 @@ final class Accounts {
 
     /** {@link Pool#NONE}, whose fields read as zero, unless the account is this group's and has been used. */
     int slot(int account) {
-        return account >= 0 && account <= highestUsedAccount()
-                ? (int) (slots.get(account / 2) >>> halfOf(account))
-                : Pool.NONE;
+        return account >= 0 && account <= highestUsedAccount() ? slots.get(account) : Pool.NONE;
     }
 
     /** The slot of a placed account. */
@@ -128,20 +127,16 @@ final class Accounts {
             details.allocate();
             setInt(slot, ID, account);
             set(slot, LAST_REPORT, reportsStart.get(0));
-            slots.grow(account / 2 + 1);
-            slots.add(account / 2, (long) slot << halfOf(account));
+            slots.grow(account + 1);
+            slots.set(account, slot);
+            slots.addToDigest(account);
         }
         return slot;
     }
 
-    /** Two accounts share a word, so that more of them stay in the cache. */
-    private static int halfOf(int account) {
-        return (account & 1) * Integer.SIZE;
-    }
-
     /** No higher account has a slot. */
     int highestUsedAccount() {
-        return 2 * slots.length() - 1;
+        return slots.length() - 1;
     }
 
     int lastSlot() {
@@ -156,11 +151,25 @@ final class Accounts {
         hot.set(slot, field, value);
     }
 
-    long nextReport(int slot) {
-        long account = hot.edit(slot);
+    /** Takes an address from {@link #edit}. */
+    static long nextReport(long account) {
         long number = Fields.getLong(account, LAST_REPORT) + 1;
         Fields.putLong(account, LAST_REPORT, number);
         return number;
+    }
+
+    /** Takes an address from {@link #edit}. */
+    static void countOrders(long account, int change) {
+        Fields.putInt(account, OPEN_ORDERS, Fields.getInt(account, OPEN_ORDERS) + change);
+    }
+
+    /** Pulls accounts into the cache: see {@link Worklist}. */
+    long touch(int[] slots, int count) {
+        long sum = 0;
+        for (int at = 0; at < count; at++) {
+            sum += get(slots[at], SESSION);
+        }
+        return sum;
     }
 
     int getInt(int slot, int field) {
@@ -171,7 +180,12 @@ final class Accounts {
         Fields.putInt(hot.edit(slot), field, value);
     }
 
-    /** For several changes at once, with {@link Fields}. */
+    /** An account's address for reading with {@link Fields}, valid until another account is opened. */
+    long view(int slot) {
+        return hot.view(slot);
+    }
+
+    /** The same for writing too. */
     long edit(int slot) {
         return hot.edit(slot);
     }
@@ -185,7 +199,11 @@ final class Accounts {
     }
 
     boolean has(int slot, int flag) {
-        return (getInt(slot, FLAGS) & flag) != 0;
+        return hasAny(view(slot), flag);
+    }
+
+    static boolean hasAny(long account, int flags) {
+        return (Fields.getInt(account, FLAGS) & flags) != 0;
     }
 
     void setFlag(int slot, int flag, boolean on) {

@@ -52,6 +52,11 @@ final class Holdings {
         return Pool.NONE;
     }
 
+    /** The same, at once if it is {@code likely}. */
+    int find(int slot, int asset, int likely) {
+        return pool.get(likely, KEY) == key(slot, asset) ? likely : find(slot, asset);
+    }
+
     int cash(int slot) {
         return accounts.getInt(slot, Accounts.CASH_HOLDING);
     }
@@ -91,7 +96,8 @@ final class Holdings {
      * that were spent on a matching group whose results lag can come back through another and be frozen again.
      */
     boolean freeze(int holding, long amount) {
-        if (available(holding) < amount || frozen(holding) > Long.MAX_VALUE - amount) {
+        long record = pool.view(holding);
+        if (getLong(record, AVAILABLE) < amount || getLong(record, FROZEN) > Long.MAX_VALUE - amount) {
             return false;
         }
         unfreeze(holding, -amount, -amount);

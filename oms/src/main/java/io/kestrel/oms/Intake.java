@@ -15,8 +15,8 @@ final class Intake {
     private final Sessions sessions;
     private final Reader items = new Reader();
     private final Reader item = new Reader();
-    private final Submission[] next = new Submission[Lookahead.MESSAGES];
-    private final Lookahead lookahead;
+    private final Submission[] next = new Submission[Worklist.MESSAGES];
+    private final RequestLookahead lookahead;
 
     Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
@@ -24,7 +24,7 @@ final class Intake {
         holdings = state.holdings;
         this.desk = desk;
         this.sessions = sessions;
-        lookahead = new Lookahead(state);
+        lookahead = new RequestLookahead(state);
         Arrays.setAll(next, unused -> new Submission());
     }
 
@@ -33,18 +33,21 @@ final class Intake {
         items.wrap(batch);
 
         while (items.remaining() > 0) {
-            int count = 0;
-            while (count < next.length && items.remaining() > 0) {
-                count += decodeNext(next[count]) ? 1 : 0;
-            }
-            lookahead.beforeRequests(next, count);
-            for (int at = 0; at < count; at++) {
-                apply(next[at], timeMs);
-            }
+            int count = decodeSome();
+            lookahead.run(next, count);
+            apply(count, timeMs);
         }
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
+    }
+
+    private int decodeSome() {
+        int count = 0;
+        while (count < next.length && items.remaining() > 0) {
+            count += decodeNext(next[count]) ? 1 : 0;
+        }
+        return count;
     }
 
     private boolean decodeNext(Submission into) {
@@ -60,12 +63,13 @@ final class Intake {
         }
     }
 
-    private void apply(Submission submission, long timeMs) {
-        switch (submission.kind) {
-            case REQUEST -> desk.onRequest(submission.session, submission.request, timeMs);
-            case LOGIN -> sessions.onLogin(submission);
-            case DISCONNECT -> sessions.onDisconnect(submission.account, submission.token);
-            case LEASE -> sessions.leases().renew(submission.gateway);
+    private void apply(int count, long timeMs) {
+        for (int at = 0; at < count; at++) {
+            if (next[at].kind == Submission.Kind.REQUEST) {
+                desk.onRequest(next[at], items, lookahead.likelyFunds(at), timeMs);
+            } else {
+                sessions.onItem(next[at]);
+            }
         }
     }
 }

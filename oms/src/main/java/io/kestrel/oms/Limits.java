@@ -17,6 +17,12 @@ record Limits(Accounts accounts, Venue venue) {
                 (accounts.has(slot, Accounts.OWN_LIMITS) ? accounts.detail(slot, accountField) : venue.get(venueField));
     }
 
+    /** False if the account at this address certainly has none. */
+    boolean mayApplyTo(long account) {
+        return Accounts.hasAny(account, Accounts.OWN_LIMITS)
+                || (venue.get(Venue.RATE_LIMIT) | venue.get(Venue.ORDER_LIMIT)) != 0;
+    }
+
     boolean hasTooManyOrders(int slot) {
         int limit = openOrders(slot);
         return limit != 0 && accounts.getInt(slot, Accounts.OPEN_ORDERS) >= limit;

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
@@ -29,18 +30,19 @@ final class MatchingLink {
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
-    private final Lookahead lookahead;
-    private final int[] next = new int[Lookahead.MESSAGES];
     private final Request cancelAll = new Request();
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
+    private long touched;
 
     MatchingLink(int omsGroup, OmsState state, Outboxes outboxes, Reporter reporter) {
         this.omsGroup = omsGroup;
         this.state = state;
         this.outboxes = outboxes;
         this.reporter = reporter;
-        lookahead = new Lookahead(state);
+
         receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         cancelAll.action = Action.CANCEL_ALL;
     }
@@ -49,15 +51,25 @@ final class MatchingLink {
     void openStreams() {
         for (int group : state.venue.matchingGroups()) {
             orders[group] = outboxes.named(Streams.orders(omsGroup, group));
+            state.sent.open(group);
         }
     }
 
-    void send(Request request) {
-        int group = state.venue.matchingGroup(request.instrument);
+    /** Sends a trader's request on in the bytes that it came in. Returns its place among all sent to the group. */
+    long forward(int group, int slot, Submission item, Reader batch) {
         Outbox outbox = requireNonNull(orders[group]);
-        request.write(outbox.begin());
+        outbox.begin().bytes(batch, item.requestOffset, item.requestBytes);
         outbox.end();
-        state.sent.add(group, request);
+        return state.sent.add(group, slot, item.request.number);
+    }
+
+    private void sendCancelAll(int instrument) {
+        int group = state.venue.matchingGroup(instrument);
+        Outbox outbox = requireNonNull(orders[group]);
+        cancelAll.instrument = instrument;
+        cancelAll.write(outbox.begin());
+        outbox.end();
+        state.sent.add(group, Pool.NONE, 0);
     }
 
     /**
@@ -72,9 +84,9 @@ final class MatchingLink {
         }
         IntHashSet instruments = new IntHashSet();
         for (int order = state.orders.firstAfter(slot, 0); order != Pool.NONE; order = state.orders.next(order)) {
-            cancelAll.instrument = state.orders.instrument(order);
-            if (instruments.add(cancelAll.instrument)) {
-                send(cancelAll);
+            int instrument = OpenOrders.instrument(state.orders.view(order));
+            if (instruments.add(instrument)) {
+                sendCancelAll(instrument);
             }
         }
     }
@@ -82,8 +94,7 @@ final class MatchingLink {
     private void cancelOnEveryInstrument() {
         for (int instrument = 1; instrument <= state.venue.highestInstrument(); instrument++) {
             if (state.venue.matchingGroup(instrument) != 0) {
-                cancelAll.instrument = instrument;
-                send(cancelAll);
+                sendCancelAll(instrument);
             }
         }
     }
@@ -119,23 +130,43 @@ final class MatchingLink {
             state.venue.count(Venue.STRAY_RESULTS);
             return;
         }
-        for (int done = 0; done < receipt.count(); done += next.length) {
-            int count = sent.peekWaiting(group, next, receipt.count() - done);
-            lookahead.beforeAnswers(sent, next, count);
-            for (int at = 0; at < count; at++) {
-                answerNext(group, receipt.firstSequence() + done + at);
+        for (int done = 0; done < receipt.count(); ) {
+            long sequence = receipt.firstSequence() + done;
+            boolean asForeseen = sequence == sent.lastAnswered(group) + 1;
+            int length = sent.waitingRun(group, Math.min(Worklist.MESSAGES, receipt.count() - done));
+            long run = sent.answer(group, length, sequence);
+            touchAccounts(run, length);
+            if (!asForeseen) {
+                correctWindows(run, length, group, sequence);
             }
+            report(run, length, group, sequence);
+            done += length;
         }
     }
 
-    private void answerNext(int group, long sequence) {
-        int entry = state.sent.answerNext(group, sequence);
-        long number = state.sent.number(entry);
-        if (number != 0) {
-            int account = state.sent.account(entry);
-            int slot = state.accounts.slot(account);
-            state.windows.answer(slot, number, ResendWindows.accepted(group, sequence));
-            reporter.accepted(account, slot, number, group, sequence);
+    /** See {@link Worklist}. */
+    private void touchAccounts(long run, int length) {
+        long sum = 0;
+        for (int at = 0; at < length; at++) {
+            sum += state.accounts.get(SentRequests.slot(run, at), Accounts.SESSION);
+        }
+        touched = sum;
+    }
+
+    private void correctWindows(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            long account = state.accounts.view(SentRequests.slot(run, at));
+            long answer = ResendWindows.accepted(group, firstSequence + at);
+            state.windows.correct(account, SentRequests.number(run, at), answer);
+        }
+    }
+
+    private void report(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            long number = SentRequests.number(run, at);
+            if (number != 0) {
+                reporter.accepted(state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at);
+            }
         }
     }
 }

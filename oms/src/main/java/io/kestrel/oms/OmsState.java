@@ -6,16 +6,16 @@ import io.kestrel.state.Memory;
 /** The tables that several parts of the machine share. */
 final class OmsState {
     /** Raise it whenever an array is added, moved or given another meaning. */
-    private static final int LAYOUT_VERSION = 4;
+    private static final int LAYOUT_VERSION = 5;
 
     final Memory memory = new Memory(LAYOUT_VERSION);
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);
     final Holdings holdings = new Holdings(memory, accounts);
     final OrderPages pages = new OrderPages(memory, accounts);
-    final OpenOrders orders = new OpenOrders(memory, accounts, pages);
-    final ResendWindows windows = new ResendWindows(memory, accounts);
+    final OpenOrders orders = new OpenOrders(memory, pages);
     final SentRequests sent = new SentRequests(memory);
+    final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     final Revocations revocations = new Revocations(memory);
     final RecordList<AuditEntry> auditTrail = new RecordList<>(memory, AuditEntry.class);
     final Notebooks notebooks = new Notebooks(memory, accounts);

@@ -5,60 +5,68 @@ import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
-/** Every order that holds frozen funds, from its request until its last result. Each is one cache line. */
+/**
+ * Every order that holds frozen funds, from its request until its last result. Each is half a cache line: its page knows
+ * its account and number, and the few that have traded and are still open keep their totals apart.
+ *
+ * <p>The static methods read an order at an address from {@link #view}, which is valid until the next {@link #add}.
+ */
 final class OpenOrders {
     static final int MAX_ORDERS = 50_000_000;
 
-    // Ints. Freeing a record overwrites the first two, and leaves no slot.
-    private static final int INSTRUMENT_AND_SIDE = 0;
-    private static final int SLOT = 1;
-    private static final int PAGE = 2;
-    private static final int HOLDING = 3;
+    // Ints. Freeing a record overwrites the first two, and leaves no page.
+    /** From the lowest bit: the side, the place in the page, and the instrument. */
+    private static final int BITS = 0;
+
+    private static final int PAGE = 1;
+    private static final int HOLDING = 2;
+    private static final int TOTALS = 3;
+
+    private static final int PLACE_SHIFT = 1;
+    private static final int PLACE_MASK = 15;
+    private static final int INSTRUMENT_SHIFT = 5;
 
     // Longs.
-    private static final int REQUEST = 3;
-    private static final int PRICE = 4;
-    private static final int OPEN = 5;
-    private static final int FILLED = 6;
-    private static final int IMPROVEMENT = 7;
-    private static final int FIELDS = 8;
+    private static final int PRICE = 2;
+    private static final int OPEN = 3;
+    private static final int WORDS = 4;
 
-    private final Accounts accounts;
+    // An order's totals.
+    private static final int FILLED = 0;
+    private static final int IMPROVEMENT = 1;
+
     private final Pool pool;
+    private final Pool totals;
     private final OrderPages pages;
 
-    OpenOrders(Memory memory, Accounts accounts, OrderPages pages) {
-        this.accounts = accounts;
-        pool = new Pool(memory, FIELDS);
+    OpenOrders(Memory memory, OrderPages pages) {
+        pool = new Pool(memory, WORDS);
+        totals = new Pool(memory, 2);
         this.pages = pages;
     }
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
-    void add(int slot, Request request, int holding) {
+    void add(int slot, long account, Request request, int holding) {
         int order = pool.allocateUncleared();
-        int page = pages.add(slot, request.number, order);
+        int page = pages.add(slot, getInt(account, Accounts.NEWEST_PAGE), request.number, order);
         long record = pool.edit(order);
-        putInt(record, INSTRUMENT_AND_SIDE, request.instrument << 1 | (request.buy ? 1 : 0));
-        putInt(record, SLOT, slot);
+        int place = OrderPages.placeOf(request.number);
+        putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | (request.buy ? 1 : 0));
         putInt(record, PAGE, page);
         putInt(record, HOLDING, holding);
-        putLong(record, REQUEST, request.number);
+        putInt(record, TOTALS, Pool.NONE);
         putLong(record, PRICE, request.price);
         putLong(record, OPEN, request.quantity);
-        putLong(record, FILLED, 0);
-        putLong(record, IMPROVEMENT, 0);
-        pool.addToDigest(request.price * 31 + request.quantity);
-        count(slot, 1);
+        Accounts.countOrders(account, 1);
     }
 
-    /** The order, or {@link Pool#NONE}, whose fields read as zero. */
-    int find(int slot, long request) {
-        return pages.find(slot, request);
+    /** The order, or {@link Pool#NONE}, whose fields read as zero. See {@link OrderPages#find}. */
+    int find(int slot, long request, int likelyPage) {
+        return pages.find(slot, request, likelyPage);
     }
 
     /** The account's oldest order whose request is above {@code request}, or {@link Pool#NONE}. */
@@ -68,84 +76,84 @@ final class OpenOrders {
 
     /** The same account's next order, or {@link Pool#NONE}. */
     int next(int order) {
-        return pages.firstAfterIn(getInt(pool.view(order), PAGE), request(order));
+        return pages.firstAfterIn(getInt(view(order), PAGE), request(view(order)));
     }
 
     /** Takes lots off an order, and forgets it if none are left. */
-    void take(int order, long lots) {
-        if (pool.add(order, OPEN, -lots) > 0) {
-            return;
+    void take(long account, int order, long lots) {
+        long record = pool.edit(order);
+        long open = open(record) - lots;
+        putLong(record, OPEN, open);
+        if (open == 0) {
+            pages.remove(getInt(record, PAGE), place(record));
+            Accounts.countOrders(account, -1);
+            if (getInt(record, TOTALS) != Pool.NONE) {
+                totals.free(getInt(record, TOTALS));
+            }
+            pool.free(order);
         }
-        long record = pool.view(order);
-        pages.remove(getInt(record, PAGE), getLong(record, REQUEST));
-        count(getInt(record, SLOT), -1);
-        pool.free(order);
-    }
-
-    private void count(int slot, int change) {
-        long account = accounts.edit(slot);
-        putInt(account, Accounts.OPEN_ORDERS, getInt(account, Accounts.OPEN_ORDERS) + change);
     }
 
     /** Counts a fill. A sell's proceeds are bounded fill by fill but not in sum, so the improvement saturates. */
     void countFill(int order, long lots, long improvement) {
-        pool.add(order, FILLED, lots);
-        long sum = improvement(order) + improvement;
-        pool.set(order, IMPROVEMENT, sum < 0 ? Long.MAX_VALUE : sum);
+        long record = pool.edit(order);
+        long filled = filled(record) + lots;
+        long sum = improvement(record) + improvement;
+        if (getInt(record, TOTALS) == Pool.NONE) {
+            putInt(record, TOTALS, totals.allocateUncleared());
+        }
+        long sums = totals.edit(getInt(record, TOTALS));
+        putLong(sums, FILLED, filled);
+        putLong(sums, IMPROVEMENT, sum < 0 ? Long.MAX_VALUE : sum);
     }
 
-    /** {@link Pool#NONE} for a record that is not in use. */
-    int slot(int order) {
-        return getInt(pool.view(order), SLOT);
+    long view(int order) {
+        return pool.view(order);
     }
 
-    int instrument(int order) {
-        return getInt(pool.view(order), INSTRUMENT_AND_SIDE) >>> 1;
+    static boolean isInUse(long record) {
+        return getInt(record, PAGE) != Pool.NONE;
     }
 
-    boolean buys(int order) {
-        return (getInt(pool.view(order), INSTRUMENT_AND_SIDE) & 1) != 0;
+    static int instrument(long record) {
+        return getInt(record, BITS) >>> INSTRUMENT_SHIFT;
     }
 
-    long request(int order) {
-        return pool.get(order, REQUEST);
+    static boolean buys(long record) {
+        return (getInt(record, BITS) & 1) != 0;
     }
 
-    long price(int order) {
-        return pool.get(order, PRICE);
+    private static int place(long record) {
+        return getInt(record, BITS) >>> PLACE_SHIFT & PLACE_MASK;
     }
 
-    long open(int order) {
-        return pool.get(order, OPEN);
+    static long price(long record) {
+        return getLong(record, PRICE);
     }
 
-    long filled(int order) {
-        return pool.get(order, FILLED);
+    static long open(long record) {
+        return getLong(record, OPEN);
     }
 
-    long improvement(int order) {
-        return pool.get(order, IMPROVEMENT);
+    static int holding(long record) {
+        return getInt(record, HOLDING);
     }
 
-    int holding(int order) {
-        return getInt(pool.view(order), HOLDING);
+    /** What one open lot has frozen: its price or 1, chosen without a branch because sides cannot be predicted. */
+    static long frozenPerLot(long record) {
+        return 1 + ((price(record) - 1) & -(getInt(record, BITS) & 1));
     }
 
-    /** Sets a report's fields that describe the order. */
-    void describe(int order, Report into) {
-        long record = pool.view(order);
-        into.request = getLong(record, REQUEST);
-        into.instrument = getInt(record, INSTRUMENT_AND_SIDE) >>> 1;
-        into.buy = (getInt(record, INSTRUMENT_AND_SIDE) & 1) != 0;
-        into.orderPrice = getLong(record, PRICE);
-        into.open = getLong(record, OPEN);
-        into.filled = getLong(record, FILLED);
-        into.improvement = getLong(record, IMPROVEMENT);
+    long request(long record) {
+        return pages.request(getInt(record, PAGE), place(record));
     }
 
-    /** What this many of the order's open lots have frozen. It fits, because all of them did. */
-    long frozenFor(int order, long lots) {
-        return buys(order) ? price(order) * lots : lots;
+    long filled(long record) {
+        return totals.get(getInt(record, TOTALS), FILLED);
+    }
+
+    long improvement(long record) {
+        return totals.get(getInt(record, TOTALS), IMPROVEMENT);
     }
 
     int count() {

@@ -11,8 +11,8 @@ import io.kestrel.state.Pool;
 
 /**
  * Finds an account's open orders by request number, and lists them in that order. Numbers are consecutive, so one cache
- * line, a page, serves ten of them, and most new orders touch no index. Pages that hold an order are found by hash and
- * linked from the account's oldest to its newest.
+ * line, a page, serves ten of them, and most new orders touch no index. Pages are found by hash and linked from the
+ * account's oldest to its newest. An empty page is dropped unless it is the newest, which the next order will want.
  */
 final class OrderPages {
     private static final int NUMBERS = 10;
@@ -39,49 +39,56 @@ final class OrderPages {
     }
 
     /** Enters an order whose request is above all of the account's others, and returns its page. */
-    int add(int slot, long request, int order) {
-        int page = newest(slot);
-        if (!covers(page, slot, request)) {
-            page = append(slot, request);
-        }
+    int add(int slot, int newest, long request, int order) {
+        int page = covers(newest, slot, request) ? newest : append(slot, newest, request);
         long record = pool.edit(page);
-        putInt(record, ORDERS + request % NUMBERS, order);
+        putInt(record, ORDERS + placeOf(request), order);
         putInt(record, COUNT, getInt(record, COUNT) + 1);
         return page;
     }
 
-    private int append(int slot, long request) {
+    private int append(int slot, int newest, long request) {
         int page = pool.allocate();
         long record = pool.edit(page);
-        putLong(record, ORDINAL, request / NUMBERS);
+        putLong(record, ORDINAL, ordinalOf(request));
         putInt(record, SLOT, slot);
-        link(slot, newest(slot), page);
-        link(slot, page, Pool.NONE);
+        link(slot, newest, page);
+        accounts.setInt(slot, Accounts.NEWEST_PAGE, page);
         index.add(hash(slot, request), page);
+        if (newest != Pool.NONE && count(newest) == 0) {
+            drop(newest);
+        }
         return page;
     }
 
-    void remove(int page, long request) {
+    void remove(int page, int place) {
         long record = pool.edit(page);
         int count = getInt(record, COUNT) - 1;
-        putInt(record, ORDERS + request % NUMBERS, Pool.NONE);
+        putInt(record, ORDERS + place, Pool.NONE);
         putInt(record, COUNT, count);
-        if (count == 0) {
-            int slot = getInt(record, SLOT);
-            link(slot, getInt(record, OLDER), getInt(record, NEWER));
-            index.remove(hash(slot, request), page);
-            pool.free(page);
+        // One branch for "empty and not the newest", because neither half can be predicted.
+        if (((count - 1) & -getInt(record, NEWER)) < 0) {
+            drop(page);
         }
     }
 
-    /** The order, or {@link Pool#NONE}. */
-    int find(int slot, long request) {
-        return order(findPage(slot, request), request);
+    private void drop(int page) {
+        long record = pool.edit(page);
+        int slot = getInt(record, SLOT);
+        link(slot, getInt(record, OLDER), getInt(record, NEWER));
+        index.remove(HashIndex.hash(slot, getLong(record, ORDINAL)), page);
+        putInt(record, SLOT, Pool.NONE);
+        pool.free(page);
+    }
+
+    /** The order, or {@link Pool#NONE}. Any page will do as {@code likelyPage}, but the right one saves the search. */
+    int find(int slot, long request, int likelyPage) {
+        return order(covers(likelyPage, slot, request) ? likelyPage : findPage(slot, request), request);
     }
 
     /** The order that a page has in the place of this number, whether or not the page covers it. */
     int order(int page, long request) {
-        return getInt(pool.view(page), ORDERS + (request & Long.MAX_VALUE) % NUMBERS);
+        return getInt(pool.view(page), ORDERS + placeOf(request));
     }
 
     /** The account's oldest order whose request is above {@code request}, or {@link Pool#NONE}. */
@@ -93,8 +100,8 @@ final class OrderPages {
     /** The same, starting from the first page that is not wholly below {@code request}. */
     int firstAfterIn(int firstPage, long request) {
         for (int page = firstPage; page != Pool.NONE; page = newer(page)) {
-            long first = ordinal(page) * NUMBERS;
-            for (long number = first; number < first + NUMBERS; number++) {
+            for (int place = 0; place < NUMBERS; place++) {
+                long number = request(page, place);
                 if (number > request && order(page, number) != Pool.NONE) {
                     return order(page, number);
                 }
@@ -130,10 +137,6 @@ final class OrderPages {
 
     private int findPage(int slot, long request) {
         int hash = hash(slot, request);
-        int likely = index.firstRecord(hash);
-        if (likely == Pool.NONE || covers(likely, slot, request)) {
-            return likely;
-        }
         for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
             if (covers(index.record(at), slot, request)) {
                 return index.record(at);
@@ -143,8 +146,13 @@ final class OrderPages {
     }
 
     private boolean covers(int page, int slot, long request) {
+        return misfit(page, slot, request) == 0;
+    }
+
+    /** Zero if the page covers the request. */
+    long misfit(int page, int slot, long request) {
         long record = pool.view(page);
-        return getLong(record, ORDINAL) == ordinalOf(request) && getInt(record, SLOT) == slot;
+        return (getLong(record, ORDINAL) ^ ordinalOf(request)) | (getInt(record, SLOT) ^ slot);
     }
 
     private void link(int slot, int older, int newer) {
@@ -153,11 +161,7 @@ final class OrderPages {
         } else {
             putInt(pool.edit(older), NEWER, newer);
         }
-        if (newer == Pool.NONE) {
-            accounts.setInt(slot, Accounts.NEWEST_PAGE, older);
-        } else {
-            putInt(pool.edit(newer), OLDER, older);
-        }
+        putInt(pool.edit(newer), OLDER, older);
     }
 
     static int hash(int slot, long request) {
@@ -165,8 +169,17 @@ final class OrderPages {
     }
 
     /** Negative for a negative number, so no page covers one. */
-    static long ordinalOf(long request) {
+    private static long ordinalOf(long request) {
         return request / NUMBERS + (request >> 63);
+    }
+
+    /** Where in its page a number lies, from 0 to 9. */
+    static int placeOf(long request) {
+        return (int) ((request & Long.MAX_VALUE) % NUMBERS);
+    }
+
+    long request(int page, int place) {
+        return ordinal(page) * NUMBERS + place;
     }
 
     HashIndex index() {

@@ -175,13 +175,13 @@ final class Queries {
         if (get.request() < 1 || get.request() > state.accounts.get(slot, Accounts.LAST_REQUEST)) {
             return new OmsReply.OrderState(Stage.UNUSED, Outcome.ACCEPTED, 0, 0, List.of());
         }
-        int order = state.orders.find(slot, get.request());
+        int order = state.orders.find(slot, get.request(), Pool.NONE);
         List<Order> found = order == Pool.NONE ? List.of() : List.of(describe(order));
         Stage stage = found.isEmpty() ? Stage.CLOSED : Stage.OPEN;
-        if (!state.windows.holds(slot, get.request())) {
+        if (!ResendWindows.holds(state.accounts.view(slot), get.request())) {
             return new OmsReply.OrderState(stage, Outcome.ACCEPTED, 0, 0, found);
         }
-        long answer = state.windows.answer(slot, get.request());
+        long answer = state.windows.answer(state.accounts.view(slot), get.request());
         Outcome outcome = ResendWindows.outcome(answer);
         if (answer == ResendWindows.PENDING) {
             stage = Stage.PENDING;
@@ -194,13 +194,14 @@ final class Queries {
 
     private Order describe(int order) {
         OpenOrders orders = state.orders;
+        long record = orders.view(order);
         return new Order(
-                orders.request(order),
-                orders.instrument(order),
-                orders.buys(order),
-                orders.price(order),
-                orders.open(order),
-                orders.filled(order),
-                orders.improvement(order));
+                orders.request(record),
+                OpenOrders.instrument(record),
+                OpenOrders.buys(record),
+                OpenOrders.price(record),
+                OpenOrders.open(record),
+                orders.filled(record),
+                orders.improvement(record));
     }
 }

@@ -1,126 +1,133 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
-import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 
-/** Writes the reports stream, and numbers each account's reports. */
+/** Writes the reports stream, and numbers each account's reports. Accounts are addresses from {@link Accounts#edit}. */
 final class Reporter {
     private final Accounts accounts;
     private final OpenOrders orders;
-
     private final Outbox outbox;
-    private final Report report = new Report();
+
+    // The common kinds have a report each, because the collector makes storing a reference cost a memory fence.
+    private final Report accepted = reportOf(Kind.ACCEPTED);
+    private final Report filled = reportOf(Kind.FILL);
+    private final Report cancelled = reportOf(Kind.CANCELLED);
+    private final Report reduced = reportOf(Kind.REDUCED);
+    private final Report missed = reportOf(Kind.MISSED);
+    private final Report other = new Report();
 
     Reporter(OmsState state, Outbox outbox) {
         accounts = state.accounts;
         orders = state.orders;
-
         this.outbox = outbox;
+    }
+
+    private static Report reportOf(Kind kind) {
+        Report report = new Report();
+        report.kind = kind;
+        return report;
     }
 
     long lastId() {
         return outbox.lastId();
     }
 
-    void accepted(int account, int slot, long request, int group, long sequence) {
-        start(Kind.ACCEPTED, account, slot, request);
-        report.group = group;
-        report.sequence = sequence;
-
-        send();
+    void accepted(long account, long request, int group, long sequence) {
+        accepted.group = group;
+        accepted.sequence = sequence;
+        sendNumbered(accepted, account, request);
     }
 
-    void refused(int slot, Request request, Outcome outcome) {
-        start(Kind.REFUSED, request.account, slot, request.number);
-        report.outcome = outcome;
-
-        send();
+    void refused(long account, Request request, Outcome outcome) {
+        other.kind = Kind.REFUSED;
+        other.outcome = outcome;
+        sendNumbered(other, account, request.number);
     }
 
-    /** Called once the order has counted the fill, but before the lots are taken off. */
-    void filled(int account, int order, Result fill, boolean maker) {
-        startExecution(Kind.FILL, account, order, fill.quantity);
-        report.price = fill.price;
-        report.maker = maker;
-        send();
+    /** Called once the order, an address, has counted the fill, but before the lots are taken off. */
+    void filled(long account, long order, Result fill, boolean maker) {
+        describe(order, fill.quantity, filled);
+        filled.price = fill.price;
+        filled.maker = maker;
+        sendNumbered(filled, account, maker ? fill.makerRequest : fill.request);
     }
 
-    /** Called before the lots are taken off.  */
-    void released(int order, Result result, long cause) {
-        startExecution(
-                result.kind == Result.Kind.CANCELLED ? Kind.CANCELLED : Kind.REDUCED,
-                result.account,
-                order,
-                result.quantity);
+    /** Called before the lots are taken off. */
+    void released(long account, long order, Result result, long cause) {
+        Report report = result.kind == Result.Kind.CANCELLED ? cancelled : reduced;
+        describe(order, result.quantity, report);
         report.cause = cause;
-
-        send();
+        sendNumbered(report, account, result.request);
     }
 
-    void missed(int slot, Result result) {
-        start(Kind.MISSED, result.account, slot, result.request);
-        report.instrument = result.instrument;
-
-        send();
+    void missed(long account, Result result) {
+        missed.instrument = result.instrument;
+        sendNumbered(missed, account, result.request);
     }
 
-    void resent(int slot, Request request, long answer) {
-        start(Kind.RESENT, request.account, slot, request.number);
-        report.session = accounts.get(slot, Accounts.SESSION);
-        report.outcome = ResendWindows.outcome(answer);
-        report.group = ResendWindows.group(answer);
-        report.sequence = ResendWindows.sequence(answer);
-        send();
+    void resent(long account, Request request, long answer) {
+        other.request = request.number;
+        other.outcome = ResendWindows.outcome(answer);
+        other.group = ResendWindows.group(answer);
+        other.sequence = ResendWindows.sequence(answer);
+        sendToSession(Kind.RESENT, account);
     }
 
-    void misnumbered(int slot, Request request, Outcome error) {
-        start(Kind.MISNUMBERED, request.account, slot, request.number);
-        report.session = accounts.get(slot, Accounts.SESSION);
-        report.outcome = error;
-        report.lastRequest = accounts.get(slot, Accounts.LAST_REQUEST);
-        send();
+    void misnumbered(long account, Request request, Outcome error) {
+        other.request = request.number;
+        other.outcome = error;
+        sendToSession(Kind.MISNUMBERED, account);
     }
 
-    void loggedIn(int account, int slot) {
-        start(Kind.LOGGED_IN, account, slot, 0);
-        report.token = accounts.detail(slot, Accounts.TOKEN);
-        report.session = accounts.get(slot, Accounts.SESSION);
-        report.lastRequest = accounts.get(slot, Accounts.LAST_REQUEST);
-        report.lastReport = accounts.get(slot, Accounts.LAST_REPORT);
-        send();
+    void loggedIn(int slot) {
+        other.token = accounts.detail(slot, Accounts.TOKEN);
+        other.lastReport = accounts.get(slot, Accounts.LAST_REPORT);
+        sendToSession(Kind.LOGGED_IN, accounts.view(slot));
     }
 
     /** Refuses a login, or ends the session that it started. */
-    void shutOut(Kind kind, int account, long token, Outcome cause) {
-        start(kind, account, Pool.NONE, 0);
-        report.token = token;
-        report.outcome = cause;
-        send();
+    void shutOut(Kind kind, int accountId, long token, Outcome cause) {
+        other.kind = kind;
+        other.account = accountId;
+        other.token = token;
+        other.outcome = cause;
+        send(other);
     }
 
-    private void startExecution(Kind kind, int account, int order, long lots) {
-        start(kind, account, orders.slot(order), 0);
-        orders.describe(order, report);
-        report.quantity = lots;
-        report.open -= lots;
+    private void describe(long order, long lots, Report into) {
+        into.instrument = OpenOrders.instrument(order);
+        into.buy = OpenOrders.buys(order);
+        into.orderPrice = OpenOrders.price(order);
+        into.quantity = lots;
+        into.open = OpenOrders.open(order) - lots;
+        into.filled = orders.filled(order);
+        into.improvement = orders.improvement(order);
     }
 
-    private void start(Kind kind, int account, int slot, long request) {
-        report.kind = kind;
-        report.account = account;
+    private void sendNumbered(Report report, long account, long request) {
+        report.account = getInt(account, Accounts.ID);
+        report.number = Accounts.nextReport(account);
         report.request = request;
-
-        if (kind.isNumbered()) {
-            report.number = accounts.nextReport(slot);
-        }
+        send(report);
     }
 
-    private void send() {
+    private void sendToSession(Kind kind, long account) {
+        other.kind = kind;
+        other.account = getInt(account, Accounts.ID);
+        other.session = getLong(account, Accounts.SESSION);
+        other.lastRequest = getLong(account, Accounts.LAST_REQUEST);
+        send(other);
+    }
+
+    private void send(Report report) {
         report.write(outbox.begin());
         outbox.end();
     }

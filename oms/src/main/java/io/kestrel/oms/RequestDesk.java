@@ -1,9 +1,14 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
 
 /** Decides on one trader's request: checks its number, refuses it or freezes its funds, and sends it to matching. */
@@ -30,54 +35,63 @@ final class RequestDesk {
         this.reporter = reporter;
     }
 
-    void onRequest(long session, Request request, long timeMs) {
+    /** {@code batch} has the bytes that the item was read from. See {@link RequestLookahead#likelyFunds}. */
+    void onRequest(Submission item, Reader batch, int likelyFunds, long timeMs) {
+        Request request = item.request;
         int slot = accounts.slot(request.account);
-        if (session == 0 || accounts.get(slot, Accounts.SESSION) != session) {
+        long account = accounts.edit(slot);
+        if (getLong(account, Accounts.SESSION) != item.session) {
             return;
         }
-        if (request.number != accounts.get(slot, Accounts.LAST_REQUEST) + 1) {
-            onOtherNumber(slot, request);
+        if (request.number != getLong(account, Accounts.LAST_REQUEST) + 1) {
+            onOtherNumber(account, request);
             return;
         }
-        accounts.set(slot, Accounts.LAST_REQUEST, request.number);
-        Outcome outcome = screen(request);
+        putLong(account, Accounts.LAST_REQUEST, request.number);
+        int group = venue.matchingGroup(request.instrument);
+        Outcome outcome = screen(request, group);
         if (outcome == Outcome.ACCEPTED && request.entersOrder()) {
-            outcome = enterOrder(slot, request, timeMs);
+            outcome = enterOrder(slot, account, request, likelyFunds, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
-            windows.record(slot, request, ResendWindows.PENDING);
-            matching.send(request);
+            long place = matching.forward(group, slot, item, batch);
+            windows.record(account, request, ResendWindows.foreseen(group, place));
         } else {
-            windows.record(slot, request, ResendWindows.refused(outcome));
-            reporter.refused(slot, request, outcome);
+            windows.record(account, request, ResendWindows.refused(outcome));
+            reporter.refused(account, request, outcome);
         }
     }
 
-    private void onOtherNumber(int slot, Request request) {
-        if (request.number > accounts.get(slot, Accounts.LAST_REQUEST)) {
-            reporter.misnumbered(slot, request, Outcome.SKIPS_AHEAD);
-        } else if (!windows.holds(slot, request.number)) {
-            reporter.misnumbered(slot, request, Outcome.TOO_OLD);
-        } else if (!windows.hasSameContent(slot, request)) {
-            reporter.misnumbered(slot, request, Outcome.OTHER_CONTENT);
-        } else if (windows.answer(slot, request.number) != ResendWindows.PENDING) {
-            reporter.resent(slot, request, windows.answer(slot, request.number));
+    private void onOtherNumber(long account, Request request) {
+        if (request.number > getLong(account, Accounts.LAST_REQUEST)) {
+            reporter.misnumbered(account, request, Outcome.SKIPS_AHEAD);
+        } else if (!ResendWindows.holds(account, request.number)) {
+            reporter.misnumbered(account, request, Outcome.TOO_OLD);
+        } else if (!windows.hasSameContent(account, request)) {
+            reporter.misnumbered(account, request, Outcome.OTHER_CONTENT);
+        } else if (windows.answer(account, request.number) != ResendWindows.PENDING) {
+            reporter.resent(account, request, windows.answer(account, request.number));
         }
     }
 
     /** The checks that do not depend on the account. A target is not judged: only the book knows if it is open. */
-    private Outcome screen(Request request) {
-        int group = venue.matchingGroup(request.instrument);
-        boolean enters = request.entersOrder();
+    private Outcome screen(Request request, int group) {
         if (group == 0) {
             return Outcome.UNKNOWN_INSTRUMENT;
         }
+        boolean enters = request.entersOrder();
         if (enters && request.price <= 0) {
             return Outcome.INVALID_PRICE;
         }
         if ((enters || request.action == Action.REDUCE) && request.quantity <= 0) {
             return Outcome.INVALID_QUANTITY;
         }
+        return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
+                ? Outcome.ACCEPTED
+                : restriction(request, group);
+    }
+
+    private Outcome restriction(Request request, int group) {
         TradingState state = venue.effectiveState(request.instrument);
         Pressure pressure = venue.effectivePressure(group);
         if (state == TradingState.HALTED) {
@@ -87,30 +101,35 @@ final class RequestDesk {
             return Outcome.OVERLOADED;
         }
         boolean cancelOnly = state == TradingState.CANCEL_ONLY || pressure == Pressure.CANCEL_ONLY;
-        return enters && cancelOnly ? Outcome.CANCEL_ONLY : Outcome.ACCEPTED;
+        return request.entersOrder() && cancelOnly ? Outcome.CANCEL_ONLY : Outcome.ACCEPTED;
     }
 
-    private Outcome enterOrder(int slot, Request request, long timeMs) {
-        if (accounts.has(slot, Accounts.STOPPED)) {
+    private Outcome enterOrder(int slot, long account, Request request, int likelyFunds, long timeMs) {
+        if (Accounts.hasAny(account, Accounts.STOPPED)) {
             return Outcome.ACCOUNT_STOPPED;
         }
+        boolean limited = limits.mayApplyTo(account);
         // A replace leaves as many orders as it found.
-        if (request.action == Action.NEW && limits.hasTooManyOrders(slot)) {
+        if (limited && request.action == Action.NEW && limits.hasTooManyOrders(slot)) {
             return Outcome.TOO_MANY_ORDERS;
         }
-        if (limits.isTooFast(slot, timeMs)) {
+        if (limited && limits.isTooFast(slot, timeMs)) {
             return Outcome.RATE_LIMITED;
         }
         if (orders.count() >= OpenOrders.MAX_ORDERS) {
             return Outcome.OVERLOADED;
         }
-        long amount = request.buy ? cost(request.price, request.quantity) : request.quantity;
-        int holding = holdings.find(slot, request.buy ? Holdings.CASH : request.instrument);
+        // A buy freezes its price a lot in cash, asset 0. A mask chooses, because sides cannot be predicted.
+        int ifBuy = -(request.buy ? 1 : 0);
+        long amount = cost(1 + ((request.price - 1) & ifBuy), request.quantity);
+        int holding = holdings.find(slot, request.instrument & ~ifBuy, likelyFunds);
         if (amount < 0 || !holdings.freeze(holding, amount)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        orders.add(slot, request, holding);
-        limits.countOrder(slot, timeMs);
+        orders.add(slot, account, request, holding);
+        if (limited) {
+            limits.countOrder(slot, timeMs);
+        }
         return Outcome.ACCEPTED;
     }
 

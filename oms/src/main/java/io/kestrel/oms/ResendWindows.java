@@ -1,31 +1,51 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
-/** For each account's latest {@link Report#RESEND_WINDOW} requests, a hash of the content and the answer. */
+/**
+ * For each account's latest {@link Report#RESEND_WINDOW} requests, a hash of the content and the answer. An accepted
+ * request's answer is written before its receipt comes, foreseeing that its sequence will be its place among the
+ * requests sent to its matching group. That holds while no other group sends there, and saves a cache miss a request.
+ */
 @SuppressWarnings("EnumOrdinal") // An outcome is stored as it is sent.
 final class ResendWindows {
     /** The answer to a request that matching has not yet acknowledged: accepted, with no group or sequence. */
     static final long PENDING = 0;
 
     private static final Outcome[] OUTCOMES = Outcome.values();
-    private static final int SEQUENCE_BITS = 56;
+    private static final int WINDOW_WORDS = 2 * Report.RESEND_WINDOW;
+    private static final int GROUP_SHIFT = 56;
+    /** A foreseen answer has its group a byte lower. */
+    private static final int FORESEEN_SHIFT = 48;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final Accounts accounts;
-    private final Pool windows;
+    private final SentRequests sent;
+    /** Pairs of words. Window 0 belongs to no account. */
+    private final LongArray entries;
 
-    ResendWindows(Memory memory, Accounts accounts) {
+    ResendWindows(Memory memory, Accounts accounts, SentRequests sent) {
         this.accounts = accounts;
-        windows = new Pool(memory, 2 * Report.RESEND_WINDOW);
+        this.sent = sent;
+        entries = memory.array(WINDOW_WORDS);
     }
 
     static long accepted(int matchingGroup, long sequence) {
-        return (long) matchingGroup << SEQUENCE_BITS | sequence;
+        return (long) matchingGroup << GROUP_SHIFT | sequence;
+    }
+
+    static long foreseen(int matchingGroup, long place) {
+        return (long) matchingGroup << FORESEEN_SHIFT | place;
     }
 
     /** A refusal has no group, which tells it from an acceptance. */
@@ -34,11 +54,11 @@ final class ResendWindows {
     }
 
     static int group(long answer) {
-        return (int) (answer >>> SEQUENCE_BITS);
+        return (int) (answer >>> GROUP_SHIFT);
     }
 
     static long sequence(long answer) {
-        return group(answer) == 0 ? 0 : answer & ((1L << SEQUENCE_BITS) - 1);
+        return group(answer) == 0 ? 0 : answer & ((1L << GROUP_SHIFT) - 1);
     }
 
     static Outcome outcome(long answer) {
@@ -47,41 +67,53 @@ final class ResendWindows {
 
     /** Gives the account a window, unless it has one. */
     void open(int slot) {
-        if (window(slot) == Pool.NONE) {
-            accounts.setInt(slot, Accounts.WINDOW, windows.allocate());
+        if (accounts.getInt(slot, Accounts.WINDOW) == Pool.NONE) {
+            accounts.setInt(slot, Accounts.WINDOW, entries.length());
+            entries.grow(entries.length() + WINDOW_WORDS);
         }
     }
 
-    /** Whether a number that is not above the account's last is in its window. */
-    boolean holds(int slot, long number) {
-        return number > 0 && number > accounts.get(slot, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
+    /** Whether a number that is not above the account's last is in its window. Accounts here are addresses. */
+    static boolean holds(long account, long number) {
+        return number > 0 && number > getLong(account, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
     }
 
-    void record(int slot, Request request, long answer) {
-        windows.set(window(slot), contentField(request.number), hash(request));
-        windows.set(window(slot), contentField(request.number) + 1, answer);
+    void record(long account, Request request, long answer) {
+        long entry = entries.edit(indexOf(account, request.number), 2);
+        long hash = hash(request);
+        putLong(entry, 0, hash);
+        putLong(entry, 1, answer);
+        entries.addToDigest(hash + request.number);
     }
 
-    void answer(int slot, long number, long answer) {
-        if (holds(slot, number)) {
-            windows.set(window(slot), contentField(number) + 1, answer);
+    /** Replaces a foreseen answer, unless the window has moved past it. */
+    void correct(long account, long number, long answer) {
+        if (holds(account, number)) {
+            putLong(entries.edit(indexOf(account, number) + 1, 1), 0, answer);
         }
     }
 
-    long answer(int slot, long number) {
-        return windows.get(window(slot), contentField(number) + 1);
+    long answer(long account, long number) {
+        long answer = entries.get(indexOf(account, number) + 1);
+        int group = (int) (answer >>> FORESEEN_SHIFT);
+        if (group == 0 || group(answer) != 0) {
+            return answer;
+        }
+        long place = answer - foreseen(group, 0);
+        return place > sent.lastAnswered(group) ? PENDING : accepted(group, place);
     }
 
-    boolean hasSameContent(int slot, Request request) {
-        return windows.get(window(slot), contentField(request.number)) == hash(request);
+    /** See {@link Worklist}. */
+    long touch(long account, long number) {
+        return entries.get(indexOf(account, number));
     }
 
-    private int window(int slot) {
-        return accounts.getInt(slot, Accounts.WINDOW);
+    boolean hasSameContent(long account, Request request) {
+        return entries.get(indexOf(account, request.number)) == hash(request);
     }
 
-    private static int contentField(long number) {
-        return 2 * (int) (number & (Report.RESEND_WINDOW - 1));
+    private static int indexOf(long account, long number) {
+        return getInt(account, Accounts.WINDOW) + 2 * ((int) number & (Report.RESEND_WINDOW - 1));
     }
 
     /** Each step is reversible, so a change in any one field always shows. */

@@ -4,7 +4,6 @@ import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.protocol.Instrument;
-import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -15,6 +14,7 @@ import io.kestrel.state.Pool;
  * name the request that caused them.
  *
  * <p>An entry is known by its index in one array, which is cut into linked chunks so that queues grow without copying.
+ * A run is some entries that follow each other in one chunk.
  */
 final class SentRequests {
     private static final int NONE = 0;
@@ -24,22 +24,28 @@ final class SentRequests {
     static final int MAX_ANSWERED = 1 << 18;
 
     // An entry.
-    private static final int ACCOUNT = 0;
+    private static final int SLOT = 0;
+
     private static final int NUMBER = 1;
     private static final int SEQUENCE = 2;
-
     private static final int ENTRY_WORDS = 3;
 
     /** A chunk's entries are followed by one word, which links it to the next chunk. */
     private static final int CHUNK_WORDS = 1024;
+
+    private static final int LINK = CHUNK_WORDS - 1;
 
     // A queue, whose reference is its matching group.
     private static final int OLDEST = 0;
     private static final int FIRST_WAITING = 1;
     private static final int END = 2;
     private static final int ANSWERED = 3;
-    private static final int WAITING = 4;
-    private static final int QUEUE_WORDS = 5;
+
+    /** With {@link #LAST_ANSWERED}: places among all the requests ever sent to the group, from 1. */
+    private static final int LAST_SENT = 4;
+
+    private static final int LAST_ANSWERED = 5;
+    private static final int QUEUE_WORDS = 6;
 
     private final Pool queues;
     private final LongArray entries;
@@ -54,50 +60,73 @@ final class SentRequests {
         entries = memory.array(CHUNK_WORDS);
     }
 
-    void add(int group, Request request) {
+    /** Gives a group its first chunk, unless it has one. */
+    void open(int group) {
+        if (queues.get(group, END) == NONE) {
+            int chunk = newChunk();
+            queues.set(group, OLDEST, chunk);
+            queues.set(group, FIRST_WAITING, chunk);
+            queues.set(group, END, chunk);
+        }
+    }
+
+    /** Returns the request's place. */
+    long add(int group, int slot, long number) {
         long queue = queues.edit(group);
         int entry = (int) getLong(queue, END);
-        if (entry == NONE) {
-            entry = newChunk();
-            putLong(queue, OLDEST, entry);
-            putLong(queue, FIRST_WAITING, entry);
+        long record = entries.edit(entry, ENTRY_WORDS);
+        putLong(record, SLOT, slot);
+        putLong(record, NUMBER, number);
+        int end = entry + ENTRY_WORDS;
+        if ((end & LINK) == LINK) {
+            int chunk = newChunk();
+            entries.set(end, chunk);
+            end = chunk;
         }
-        entries.set(entry + ACCOUNT, request.account);
-        entries.set(entry + NUMBER, request.number);
+        putLong(queue, END, end);
+        count(queue, LAST_SENT, 1);
+        return getLong(queue, LAST_SENT);
+    }
 
-        if (isLastInChunk(entry)) {
-            entries.set(entry + ENTRY_WORDS, newChunk());
-        }
-        putLong(queue, END, next(entry));
-        count(queue, WAITING, 1);
+    long lastAnswered(int group) {
+        return queues.get(group, LAST_ANSWERED);
     }
 
     long waiting(int group) {
-        return queues.get(group, WAITING);
+        long queue = queues.view(group);
+        return getLong(queue, LAST_SENT) - getLong(queue, LAST_ANSWERED);
     }
 
-    /** Lists as many of the oldest {@code limit} waiting entries as fit, and returns how many. */
-    int peekWaiting(int group, int[] into, int limit) {
-        int count = Math.min(limit, into.length);
-        int entry = (int) queues.get(group, FIRST_WAITING);
-        for (int at = 0; at < count; at++) {
-            into[at] = entry;
-            entry = next(entry);
-        }
-        return count;
+    /** How long the run of the oldest waiting entries is, given that at least {@code limit} wait. */
+    int waitingRun(int group, int limit) {
+        return Math.min(limit, leftInChunk((int) queues.get(group, FIRST_WAITING)));
     }
 
-    /** Gives the oldest waiting entry its sequence, and returns it. */
-    int answerNext(int group, long sequence) {
+    /** Gives that run its sequences. Returns its address for the static methods, valid until the next change. */
+    long answer(int group, int length, long firstSequence) {
         long queue = queues.edit(group);
-        int entry = (int) getLong(queue, FIRST_WAITING);
-        entries.set(entry + SEQUENCE, sequence);
-        putLong(queue, FIRST_WAITING, next(entry));
-        count(queue, WAITING, -1);
-        if (count(queue, ANSWERED, 1) > MAX_ANSWERED) {
-            dropOldest(queue);
+        while (getLong(queue, ANSWERED) + length > MAX_ANSWERED) {
+            int excess = (int) getLong(queue, ANSWERED) + length - MAX_ANSWERED;
+            drop(queue, Math.min(excess, leftInChunk((int) getLong(queue, OLDEST))));
         }
-        return entry;
+        int first = (int) getLong(queue, FIRST_WAITING);
+        long run = entries.edit(first, length * ENTRY_WORDS);
+        for (int at = 0; at < length; at++) {
+            putLong(run, at * ENTRY_WORDS + SEQUENCE, firstSequence + at);
+        }
+        putLong(queue, FIRST_WAITING, after(first, length));
+        count(queue, LAST_ANSWERED, length);
+        count(queue, ANSWERED, length);
+        return run;
+    }
+
+    static int slot(long run, int at) {
+        return (int) getLong(run, at * ENTRY_WORDS + SLOT);
+    }
+
+    /** Zero for a request that order management made itself. */
+    static long number(long run, int at) {
+        return getLong(run, at * ENTRY_WORDS + NUMBER);
     }
 
     /** Drops the answered entries before a sequence. Returns the number of the request that has it, or zero. */
@@ -105,39 +134,30 @@ final class SentRequests {
         long queue = queues.edit(group);
         while (getLong(queue, ANSWERED) > 0) {
             int entry = (int) getLong(queue, OLDEST);
-            if (entries.get(entry + SEQUENCE) >= sequence) {
-                return entries.get(entry + SEQUENCE) == sequence ? number(entry) : 0;
+            long gap = sequence - entries.get(entry + SEQUENCE);
+            if (gap <= 0) {
+                return gap == 0 ? entries.get(entry + NUMBER) : 0;
             }
-            dropOldest(queue);
+            // Sequences are consecutive unless another group's orders came between.
+            int leap = (int) Math.min(gap, Math.min(getLong(queue, ANSWERED), leftInChunk(entry)));
+            drop(queue, entries.get(entry + (leap - 1) * ENTRY_WORDS + SEQUENCE) < sequence ? leap : 1);
         }
         return 0;
     }
 
-    int account(int entry) {
-        return (int) entries.get(entry + ACCOUNT);
-    }
-
-    /** Zero for a request that order management made itself. */
-    long number(int entry) {
-        return entries.get(entry + NUMBER);
-    }
-
-    private void dropOldest(long queue) {
-        int entry = (int) getLong(queue, OLDEST);
-
-        putLong(queue, OLDEST, next(entry));
-        count(queue, ANSWERED, -1);
-        if (isLastInChunk(entry)) {
-            int chunk = entry & -CHUNK_WORDS;
+    private void drop(long queue, int length) {
+        int first = (int) getLong(queue, OLDEST);
+        putLong(queue, OLDEST, after(first, length));
+        count(queue, ANSWERED, -length);
+        if (length == leftInChunk(first)) {
+            int chunk = first & -CHUNK_WORDS;
             entries.set(chunk, freeChunk.get(0));
             freeChunk.set(0, chunk);
         }
     }
 
-    private static long count(long queue, int field, int change) {
-        long count = getLong(queue, field) + change;
-        putLong(queue, field, count);
-        return count;
+    private static void count(long queue, int field, int change) {
+        putLong(queue, field, getLong(queue, field) + change);
     }
 
     private int newChunk() {
@@ -151,11 +171,13 @@ final class SentRequests {
         return chunk;
     }
 
-    private int next(int entry) {
-        return isLastInChunk(entry) ? (int) entries.get(entry + ENTRY_WORDS) : entry + ENTRY_WORDS;
+    /** The entry that follows a run. */
+    private int after(int first, int length) {
+        int end = first + length * ENTRY_WORDS;
+        return (end & LINK) == LINK ? (int) entries.get(end) : end;
     }
 
-    private static boolean isLastInChunk(int entry) {
-        return (entry & (CHUNK_WORDS - 1)) == CHUNK_WORDS - 1 - ENTRY_WORDS;
+    private static int leftInChunk(int entry) {
+        return (LINK - (entry & LINK)) / ENTRY_WORDS;
     }
 }

@@ -33,7 +33,18 @@ final class Sessions {
         return leases;
     }
 
-    void onLogin(Submission login) {
+    /** Takes an item that is no request. */
+    void onItem(Submission item) {
+        if (item.kind == Submission.Kind.LOGIN) {
+            onLogin(item);
+        } else if (item.kind == Submission.Kind.DISCONNECT) {
+            onDisconnect(item.account, item.token);
+        } else {
+            leases.renew(item.gateway);
+        }
+    }
+
+    private void onLogin(Submission login) {
         Outcome outcome = judge(login);
         if (outcome != Outcome.ACCEPTED) {
             reporter.shutOut(Kind.LOGIN_REFUSED, login.account, login.token, outcome);
@@ -43,7 +54,7 @@ final class Sessions {
         if (!isLive(slot, login.token)) {
             start(slot, login);
         }
-        reporter.loggedIn(login.account, slot);
+        reporter.loggedIn(slot);
     }
 
     private Outcome judge(Submission login) {
@@ -90,7 +101,7 @@ final class Sessions {
         }
     }
 
-    void onDisconnect(int account, long token) {
+    private void onDisconnect(int account, long token) {
         int slot = accounts.slot(account);
         if (isLive(slot, token)) {
             end(slot);

@@ -30,8 +30,8 @@ final class Settlement {
     private final ResultChains chains;
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
-    private final Result[] next = new Result[Lookahead.MESSAGES];
-    private final Lookahead lookahead;
+    private final Result[] next = new Result[Worklist.MESSAGES];
+    private final ResultLookahead lookahead;
     private final Trade trade = new Trade();
 
     Settlement(int omsGroup, OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
@@ -44,7 +44,7 @@ final class Settlement {
         this.matching = matching;
         this.reporter = reporter;
         this.trades = trades;
-        lookahead = new Lookahead(state);
+        lookahead = new ResultLookahead(state);
         Arrays.setAll(next, unused -> new Result());
     }
 
@@ -60,15 +60,9 @@ final class Settlement {
         long resultId = 0;
         messages.wrap(excerpt.messages());
         while (messages.remaining() > 0) {
-            int count = 0;
-            while (count < next.length && messages.nextMessage(message)) {
-                decode(next[count++]);
-            }
-            lookahead.beforeResults(next, count);
-            for (int at = 0; at < count; at++) {
-                resultId = chains.idOf(group, excerpt, resultId, next[at].to);
-                apply(group, resultId, next[at]);
-            }
+            int count = decodeSome();
+            lookahead.run(next, count);
+            resultId = apply(group, excerpt, resultId, count);
         }
         sent.advanceTo(group, lastSequence);
         chains.advance(group, excerpt);
@@ -77,77 +71,95 @@ final class Settlement {
     }
 
     /** What does not decode becomes a result for account 0, which no group has. */
-    private Result decode(Result into) {
-        try {
-            return into.read(message);
-        } catch (MalformedException e) {
-            into.account = 0;
-            into.sequence = 0;
-            return into;
+    private int decodeSome() {
+        int count = 0;
+        for (; count < next.length && messages.nextMessage(message); count++) {
+            try {
+                next[count].read(message);
+            } catch (MalformedException e) {
+                next[count].account = 0;
+                next[count].sequence = 0;
+            }
         }
+        return count;
     }
 
-    private void apply(int group, long resultId, Result result) {
-        int slot = accounts.slot(result.account);
-        if (result.account == 0) {
-            venue.count(Venue.STRAY_RESULTS);
-        } else if (result.kind == Result.Kind.FILL) {
-            if (slot != Pool.NONE && settle(slot, result, false)) {
-                emitTrade(group, resultId, result);
+    /** Returns the ID of the last result. {@code named} counts orders as {@link ResultLookahead} does. */
+    private long apply(int group, Excerpt excerpt, long previousId, int count) {
+        long resultId = previousId;
+        for (int at = 0, named = 0; at < count; at++, named++) {
+            Result result = next[at];
+            resultId = chains.idOf(group, excerpt, resultId, result.to);
+            if (result.account == 0) {
+                venue.count(Venue.STRAY_RESULTS);
+                named += result.kind == Result.Kind.FILL ? 1 : 0;
+            } else if (result.kind == Result.Kind.FILL) {
+                if (settle(named, result, false)) {
+                    emitTrade(group, resultId, result);
+                }
+                settle(++named, result, true);
+            } else {
+                release(named, result, group);
             }
-            int makerSlot = accounts.slot(result.makerAccount);
-            if (makerSlot != Pool.NONE) {
-                settle(makerSlot, result, true);
-            }
-        } else if (slot != Pool.NONE) {
-            release(slot, result, sent.advanceTo(group, result.sequence));
         }
+        return resultId;
     }
 
-    private boolean settle(int slot, Result fill, boolean maker) {
-        int order = orders.find(slot, maker ? fill.makerRequest : fill.request);
+    private boolean settle(int named, Result fill, boolean maker) {
+        int slot = lookahead.slot(named);
+        if (slot == Pool.NONE) {
+            return false;
+        }
+        int order = orders.find(slot, maker ? fill.makerRequest : fill.request, lookahead.likelyPage(named));
+        long record = orders.view(order);
         boolean buys = fill.takerBuys != maker;
         long cost = RequestDesk.cost(fill.price, fill.quantity);
-        long betterBy = buys ? orders.price(order) - fill.price : fill.price - orders.price(order);
-        if (!covers(order, fill) || orders.buys(order) != buys || cost <= 0 || betterBy < 0) {
+        long betterBy = buys ? OpenOrders.price(record) - fill.price : fill.price - OpenOrders.price(record);
+        if (!covers(record, fill) || OpenOrders.buys(record) != buys || cost <= 0 || betterBy < 0) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
         long improvement = betterBy * fill.quantity;
-        holdings.unfreeze(orders.holding(order), orders.frozenFor(order, fill.quantity), buys ? improvement : 0);
+        long frozen = OpenOrders.frozenPerLot(record) * fill.quantity;
+        holdings.unfreeze(OpenOrders.holding(record), frozen, buys ? improvement : 0);
         holdings.credit(holdings.open(slot, buys ? fill.instrument : Holdings.CASH), buys ? fill.quantity : cost);
         orders.countFill(order, fill.quantity, improvement);
-        reporter.filled(maker ? fill.makerAccount : fill.account, order, fill, maker);
-        orders.take(order, fill.quantity);
+        long account = accounts.edit(slot);
+        reporter.filled(account, record, fill, maker);
+        orders.take(account, order, fill.quantity);
         return true;
     }
 
-    private void release(int slot, Result result, long cause) {
-        int order = orders.find(slot, result.request);
+    private void release(int named, Result result, int group) {
+        int slot = lookahead.slot(named);
+        if (slot == Pool.NONE) {
+            return;
+        }
+        long account = accounts.edit(slot);
+        int order = orders.find(slot, result.request, lookahead.likelyPage(named));
+        long record = orders.view(order);
+        long lots = result.quantity;
         if (result.kind == Result.Kind.MISSED) {
-            reporter.missed(slot, result);
+            reporter.missed(account, result);
             // Only a replace has an order of its own, which never reached the book.
-            if (order != Pool.NONE) {
-                giveBack(order, orders.open(order));
-            }
-        } else if (covers(order, result)) {
-            reporter.released(order, result, cause);
-            giveBack(order, result.quantity);
+            lots = OpenOrders.open(record);
+        } else if (covers(record, result)) {
+            reporter.released(account, record, result, sent.advanceTo(group, result.sequence));
         } else {
             venue.count(Venue.STRAY_RESULTS);
+            return;
+        }
+        if (lots > 0) {
+            long amount = OpenOrders.frozenPerLot(record) * lots;
+            holdings.unfreeze(OpenOrders.holding(record), amount, amount);
+            orders.take(account, order, lots);
         }
     }
 
-    private void giveBack(int order, long lots) {
-        long amount = orders.frozenFor(order, lots);
-        holdings.unfreeze(orders.holding(order), amount, amount);
-        orders.take(order, lots);
-    }
-
-    private boolean covers(int order, Result result) {
+    private static boolean covers(long order, Result result) {
         return result.quantity > 0
-                && result.quantity <= orders.open(order)
-                && result.instrument == orders.instrument(order);
+                && result.quantity <= OpenOrders.open(order)
+                && result.instrument == OpenOrders.instrument(order);
     }
 
     private void emitTrade(int group, long resultId, Result fill) {

@@ -65,9 +65,10 @@ record TotalsScan(OmsState state, Treasury treasury) {
             Sums sums = sums(byAsset, state.holdings.asset(row));
             sums.available += state.holdings.available(row);
             sums.frozen += state.holdings.frozen(row);
-        } else if (section == ORDERS && orders.slot(row) != Pool.NONE) {
-            sums(byAsset, orders.buys(row) ? Holdings.CASH : orders.instrument(row)).needed +=
-                    orders.frozenFor(row, orders.open(row));
+        } else if (section == ORDERS && OpenOrders.isInUse(orders.view(row))) {
+            long order = orders.view(row);
+            sums(byAsset, OpenOrders.buys(order) ? Holdings.CASH : OpenOrders.instrument(order)).needed +=
+                    OpenOrders.frozenPerLot(order) * OpenOrders.open(order);
         }
     }
 

@@ -107,6 +107,12 @@ final class Venue {
                 (listings.get(instrument) & ~(BYTE << STATE_SHIFT)) | (long) state.ordinal() << STATE_SHIFT);
     }
 
+    /** Whether nothing at all restricts a listed instrument: one test for the usual case. */
+    boolean isUnrestricted(int instrument, int matchingGroup) {
+        long states = (listings.get(instrument) | listings.get(0)) & BYTE << STATE_SHIFT;
+        return (states | pressures.get(matchingGroup) | pressures.get(0)) == 0;
+    }
+
     /** The stricter of a listed instrument's state and the venue's. */
     TradingState effectiveState(int instrument) {
         return STATES[Math.max(stateCode(instrument), stateCode(0))];

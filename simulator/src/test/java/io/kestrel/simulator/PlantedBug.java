@@ -26,8 +26,8 @@ enum PlantedBug {
     COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= replica.membership.majority()", "holders >= 1"),
     RESEND_TAKES_EFFECT(
             "oms/RequestDesk",
-            "request.number != accounts.get(slot, Accounts.LAST_REQUEST) + 1",
-            "(request.number - accounts.get(slot, Accounts.LAST_REQUEST)) >>> 1 != 0"),
+            "request.number != getLong(account, Accounts.LAST_REQUEST) + 1",
+            "(request.number - getLong(account, Accounts.LAST_REQUEST)) >>> 1 != 0"),
     PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "buys ? improvement : 0", "0"),
 
     // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.

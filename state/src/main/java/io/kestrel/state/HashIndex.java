@@ -48,7 +48,7 @@ public final class HashIndex {
     }
 
     public static int hash(long key1, long key2) {
-        long mixed = mix(mix(key1) + key2);
+        long mixed = mix(key1 * 0xD6E8FEB86659FD93L + key2);
         // With even hashes all segments would fill and split together, and the index would swing between full and half
         // empty. So the low four bits follow about 2^x - 1, which sends some segments twice as many keys as others.
         int x = (int) (mixed >>> 56);
@@ -75,7 +75,11 @@ public final class HashIndex {
 
     /** The record in the first slot with this hash, or {@link Pool#NONE}. Either answer usually takes the same path. */
     public int firstRecord(int hash) {
-        int home = home(hash);
+        return firstRecord(home(hash), hash);
+    }
+
+    /** The same, for a caller that has the hash's {@link #home}. */
+    public int firstRecord(int home, int hash) {
         long bucket = buckets.addressOf(home);
         long control = getLong(bucket, 0);
         long matches = matches(control, hash);
@@ -90,12 +94,11 @@ public final class HashIndex {
     }
 
     /**
-     * Reads the place where a hash belongs. Doing so for a whole batch first lets its cache misses overlap. Add the
+     * Reads a {@link #home}. Doing so for a whole batch first lets its cache misses overlap. Add the
      * results into a field, or the compiler drops the read.
      */
-    public long touch(int hash) {
-        int home = home(hash);
-        return buckets.get(home) + segments.get(home >>> SEGMENT_BITS);
+    public long touch(int home) {
+        return buckets.get(home);
     }
 
     public void add(int hash, int record) {
@@ -221,7 +224,8 @@ public final class HashIndex {
         return count;
     }
 
-    private int home(int hash) {
+    /** The place where a hash belongs, until the index next grows. */
+    public int home(int hash) {
         return (int) directory.get(hash & (directory.length() - 1)) << SEGMENT_BITS | offset(hash);
     }
 

@@ -23,6 +23,12 @@ public final class LongArray extends Region {
         return value;
     }
 
+    /** The address of some words for writing with {@link Fields}, as from {@link Pool#edit}. */
+    public long edit(int index, int count) {
+        addressOf(index + count - 1);
+        return editAt(index, count);
+    }
+
     /** Makes the array at least this long. New words are zero. */
     public void grow(int minLength) {
         growTo(minLength);

@@ -43,11 +43,6 @@ public final class Table {
         rows.free(row);
     }
 
-    /** See {@link HashIndex#touch}. */
-    public long touch(long key1, long key2) {
-        return index.touch(HashIndex.hash(key1, key2));
-    }
-
     public long key1(int row) {
         return rows.get(row, 0);
     }
