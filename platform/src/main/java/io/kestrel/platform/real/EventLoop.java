@@ -259,7 +259,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             workLeft |= cycles.get(i).run(nowNs);
         }
         if (!failed) {
-            workLeft |= network.flush(!running);
+            workLeft |= network.flush(!running) && network.flushUntil(nextTurnNs);
         }
         return workLeft;
     }

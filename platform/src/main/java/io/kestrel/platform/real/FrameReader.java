@@ -19,29 +19,25 @@ final class FrameReader {
     }
 
     private final Sink sink;
-    private final UnsafeBuffer view = new UnsafeBuffer();
+    private final UnsafeBuffer view;
     private int length;
     private int lengthBytes;
     private @Nullable ByteBuf partial;
 
-    FrameReader(Sink sink) {
+    FrameReader(Sink sink, UnsafeBuffer view) {
         this.sink = sink;
+        this.view = view;
     }
 
-    void read(ByteBuf input) {
+    void read(ByteBuffer input) {
         while (sink.wantsFrames() && readLength(input)) {
-            if (partial == null && input.readableBytes() >= length) {
-                deliver(input);
-                continue;
-            }
-            ByteBuf gathered = partial != null ? partial : FrameWriter.BUFFERS.directBuffer(length, length);
-            partial = gathered;
-            gathered.writeBytes(input, Math.min(input.readableBytes(), gathered.writableBytes()));
-            if (gathered.isWritable()) {
+            if (partial == null && input.remaining() >= length) {
+                int start = input.position();
+                input.position(start + length);
+                deliver(input, start);
+            } else if (!gather(input)) {
                 return;
             }
-            deliver(gathered);
-            release();
         }
     }
 
@@ -52,12 +48,31 @@ final class FrameReader {
         }
     }
 
-    private boolean readLength(ByteBuf input) {
+    /** Returns whether the frame became whole. */
+    private boolean gather(ByteBuffer input) {
+        ByteBuf gathered = partial != null ? partial : Scratch.POOL.directBuffer(length, length);
+        int limit = input.limit();
+        gathered.writeBytes(input.limit(Math.min(limit, input.position() + gathered.writableBytes())));
+        input.limit(limit);
+        partial = gathered.isWritable() ? gathered : null;
+        if (partial != null) {
+            return false;
+        }
+        try {
+            ByteBuffer bytes = gathered.internalNioBuffer(0, length);
+            deliver(bytes, bytes.position());
+        } finally {
+            gathered.release();
+        }
+        return true;
+    }
+
+    private boolean readLength(ByteBuffer input) {
         for (; lengthBytes < Integer.BYTES; lengthBytes++) {
-            if (!input.isReadable()) {
+            if (!input.hasRemaining()) {
                 return false;
             }
-            length = length << Byte.SIZE | input.readUnsignedByte();
+            length = length << Byte.SIZE | (input.get() & 0xFF);
         }
         if (length < 0 || length > sink.maxFrameBytes()) {
             throw new MalformedException("a frame of " + Integer.toUnsignedString(length)
@@ -66,10 +81,8 @@ final class FrameReader {
         return true;
     }
 
-    private void deliver(ByteBuf from) {
-        ByteBuffer bytes = from.internalNioBuffer(from.readerIndex(), length);
-        view.wrap(bytes, bytes.position(), length);
-        from.skipBytes(length);
+    private void deliver(ByteBuffer bytes, int start) {
+        view.wrap(bytes, start, length);
         lengthBytes = 0;
         sink.onFrame(view);
     }

@@ -2,11 +2,9 @@ package io.kestrel.platform.real;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.platform.Address;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.NativeInetAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -31,11 +29,12 @@ final class Ports {
     private static final int MAX_REFUSING = 64;
 
     private static final int BACKLOG = 65_535;
+    private static final int ACCEPTS_PER_TURN = 64;
     private static final long RETRY_ACCEPT_MS = 100;
 
     /** Takes a new connection on its own loop, with the reason to refuse it if there is one. */
     interface Taker {
-        void take(Channel channel, @Nullable String refusal);
+        void take(int fd, InetSocketAddress peer, @Nullable String refusal);
     }
 
     private record Sharer(EventLoop loop, Taker taker) {}
@@ -43,11 +42,10 @@ final class Ports {
     private final Map<Address, Port> ports = new HashMap<>();
     private final AtomicInteger connections = new AtomicInteger();
 
-    synchronized void join(Address address, Tls tls, EventLoop loop, io.netty.channel.EventLoop io, Taker taker) {
+    synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker) {
         Port port = ports.get(address);
         if (port == null) {
-            port = new Port(loop);
-            bind(address, tls, io, port);
+            port = bind(address, tls, loop);
             ports.put(address, port);
         }
         port.sharers.add(new Sharer(loop, taker));
@@ -59,22 +57,23 @@ final class Ports {
                 .forEach(port -> port.sharers.removeIf(sharer -> sharer.loop().equals(loop)));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private static void bind(Address address, Tls tls, io.netty.channel.EventLoop io, Port port) {
+    /** An accepted connection has been closed. */
+    void onClosed() {
+        connections.decrementAndGet();
+    }
+
+    private Port bind(Address address, Tls tls, EventLoop loop) {
         InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
         if (local.isUnresolved()) {
             throw cannotListen(address, "the host is unknown");
         }
         tls.requireCertificateFor(local);
-        EpollServerSocketChannel channel = new EpollServerSocketChannel(TcpNetwork.familyOf(local));
-        channel.config().setReuseAddress(true).setBacklog(BACKLOG);
-        channel.pipeline().addLast(port);
-        // On the loop's own thread both calls finish before they return.
-        io.register(channel);
-        ChannelFuture bound = channel.bind(local);
-        if (!bound.isSuccess()) {
-            channel.close();
-            throw cannotListen(address, TcpLink.describe(bound.cause()));
+        try {
+            Port port = new Port(TcpSocket.open(local), loop);
+            port.bindAndListen(local);
+            return port;
+        } catch (IOException | ChannelException e) {
+            throw cannotListen(address, TcpLink.describe(e));
         }
     }
 
@@ -89,30 +88,61 @@ final class Ports {
         return Math.max(files / 2, files - RESERVED_FILES);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private final class Port extends ChannelInboundHandlerAdapter {
+    private final class Port extends TcpSocket {
         private final EventLoop owner;
         private final List<Sharer> sharers = new CopyOnWriteArrayList<>();
         private final long limit = connectionLimit();
+
+        /** A length, and then an address and port of either family. */
+        private final byte[] peerBytes = new byte[26];
+
         private int turn;
 
-        Port(EventLoop owner) {
+        Port(int fd, EventLoop owner) {
+            super(fd, owner);
             this.owner = owner;
         }
 
+        void bindAndListen(InetSocketAddress local) throws IOException {
+            try {
+                setReuseAddress(true);
+                bind(local);
+                listen(BACKLOG);
+            } catch (IOException e) {
+                close();
+                throw e;
+            }
+            watch(true, false);
+        }
+
         @Override
-        public void channelRead(ChannelHandlerContext context, Object accepted) {
-            Channel channel = (Channel) accepted;
+        void onReady(boolean readable, boolean writable) {
+            try {
+                for (int taken = 0; taken < ACCEPTS_PER_TURN; taken++) {
+                    int accepted = accept(peerBytes);
+                    if (accepted < 0) {
+                        return;
+                    }
+                    deal(accepted, NativeInetAddress.address(peerBytes, 1, peerBytes[0]));
+                }
+            } catch (IOException e) {
+                // The connection is still waiting, so trying again at once would spin.
+                owner.log("cannot accept a connection: " + TcpLink.describe(e));
+                watch(false, false);
+                var unused = owner.netty().schedule(() -> watch(true, false), RETRY_ACCEPT_MS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        private void deal(int accepted, InetSocketAddress peer) throws IOException {
             if (connections.get() >= limit + MAX_REFUSING || !owner.isRunning()) {
-                channel.unsafe().closeForcibly();
+                new FileDescriptor(accepted).close();
                 return;
             }
             String refusal = connections.incrementAndGet() > limit
                     ? "busy: the server has its limit of " + limit + " connections"
                     : null;
-            channel.closeFuture().addListener(closed -> connections.decrementAndGet());
             Sharer sharer = nextSharer();
-            sharer.loop().execute(() -> sharer.taker().take(channel, refusal));
+            sharer.loop().execute(() -> sharer.taker().take(accepted, peer, refusal));
         }
 
         private Sharer nextSharer() {
@@ -120,16 +150,6 @@ final class Ports {
                 turn = (turn + 1) % sharers.size();
                 return sharers.get(turn);
             }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            // The connection is still waiting, so trying again at once would spin.
-            owner.log("cannot accept a connection: " + TcpLink.describe(cause));
-            context.channel().config().setAutoRead(false);
-            context.executor()
-                    .schedule(
-                            () -> context.channel().config().setAutoRead(true), RETRY_ACCEPT_MS, TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -5,47 +5,33 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.ChannelException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of one connection: handshake, frames, close. */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures to exceptionCaught or channelInactive.
-final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameReader.Sink {
-    private static final int CONNECT_MS = 2_000;
-    private static final long LINGER_MS = 2_000;
-    private static final int KEEPALIVE_IDLE_S = 30;
-    private static final int KEEPALIVE_INTERVAL_S = 10;
-    private static final int KEEPALIVE_PROBES = 3;
+final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
+    /** Below TCP's first retry, so that a trader soon tries another gateway than one whose machine is gone. */
+    private static final long CONNECT_MS = 750;
 
-    /** Two reads a turn keep a flooding peer from delaying the duty cycles. */
-    private static final RecvByteBufAllocator READS =
-            new AdaptiveRecvByteBufAllocator(2048, 2048, 1 << 20).maxMessagesPerRead(2);
+    private static final long LINGER_MS = 2_000;
 
     private final TcpNetwork network;
     private final EventLoop loop;
-    private final io.netty.channel.EventLoop io;
+
     private final int maxFrameBytes;
     private final Link.Listener listener;
     private final String peer;
-    private final FrameReader reader = new FrameReader(this);
-    private final FrameWriter writer = new FrameWriter();
-    private @Nullable Channel channel;
+    private final FrameReader reader;
+    private @Nullable Wire wire;
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
     private @Nullable Future<?> deadline;
@@ -55,16 +41,11 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     private boolean closed;
     private boolean dirty;
 
-    TcpLink(
-            TcpNetwork network,
-            EventLoop loop,
-            io.netty.channel.EventLoop io,
-            int maxFrameBytes,
-            Link.Listener listener,
-            String peer) {
+    TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
+
         this.network = network;
         this.loop = loop;
-        this.io = io;
+        this.reader = new FrameReader(this, network.scratch().frame);
         this.maxFrameBytes = maxFrameBytes;
         this.listener = listener;
         this.peer = peer;
@@ -81,33 +62,23 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     /** Starts a link that the program hears of only if the handshake succeeds. */
     void accept(Handshake side) {
         handshake = side;
-        abortAfter(network.handshakeMs(), "the handshake with " + peer + " took over " + network.handshakeMs() + " ms");
+        limitHandshake();
     }
 
-    void attach(Channel socket, @Nullable ChannelHandler encryption) {
-        channel = socket;
-        socket.config()
-                .setAllocator(FrameWriter.BUFFERS)
-                .setRecvByteBufAllocator(READS)
-                .setConnectTimeoutMillis(CONNECT_MS);
-        socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-        socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_S);
-        socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_S);
-        socket.config().setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBES);
-        if (encryption != null) {
-            socket.pipeline().addLast(encryption);
+    Wire attach(int fd) {
+        wire = new Wire(fd, loop, network.scratch(), this);
+        return wire;
+    }
+
+    void connect(InetSocketAddress to, Supplier<@Nullable SSLEngine> encryption) {
+        try {
+            attach(TcpSocket.open(to)).dial(to, encryption.get());
+            abortAfter(
+                    Math.min(CONNECT_MS, network.handshakeMs()),
+                    "cannot connect to " + peer + ": no answer in " + CONNECT_MS + " ms");
+        } catch (IOException | ChannelException | Tls.Unavailable e) {
+            abort("cannot connect to " + peer + ": " + describe(e));
         }
-        socket.pipeline().addLast(this);
-        io.register(socket);
-    }
-
-    void connect(InetSocketAddress to) {
-        requireNonNull(channel).connect(to).addListener(attempt -> {
-            if (!attempt.isSuccess()) {
-                abort("cannot connect to " + peer + ": " + describe(attempt.cause()));
-            }
-        });
     }
 
     @Override
@@ -123,14 +94,13 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
 
     @Override
     public long queuedBytes() {
-        ChannelOutboundBuffer unsent = channel == null ? null : channel.unsafe().outboundBuffer();
-        return writer.bytes() + (unsent == null ? 0 : unsent.totalPendingWriteBytes());
+        return wire == null ? 0 : wire.queuedBytes();
     }
 
     @Override
     public void pauseReads(boolean paused) {
         if (open) {
-            requireNonNull(channel).config().setAutoRead(!paused);
+            requireNonNull(wire).pauseReads(paused);
         }
     }
 
@@ -163,63 +133,62 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
 
     void flush() {
         dirty = false;
-        Channel socket = requireNonNull(channel);
-        writer.drainTo(socket);
-        if (!closed) {
-            socket.flush();
-        } else if (socket.isActive()) {
-            // Closing with input unread would reset the connection, and the peer might never see our last frames.
-            socket.config().setAutoRead(true);
-            socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(sent -> ((DuplexChannel) socket).shutdownOutput());
-        }
+        requireNonNull(wire).flush();
     }
 
     void abort(String cause) {
         end(cause);
         cancelDeadline();
-        if (channel != null) {
-            // From the head of the pipeline, so that TLS does not wait to say goodbye.
-            channel.unsafe().close(channel.unsafe().voidPromise());
+        if (wire != null) {
+            wire.close();
         }
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        if (handshake != null) {
-            handshake.start(this::write);
-        }
+    public void onConnected() {
+        limitHandshake();
+        requireNonNull(handshake).start(this::write);
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
+    public void onBytes(ByteBuffer bytes) {
         try {
             reader.read(bytes);
         } catch (MalformedException e) {
             refuse(String.valueOf(e.getMessage()));
-        } catch (Throwable failure) {
-            loop.fail(failure);
-        } finally {
-            bytes.release();
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        abort("closed by " + peer);
-        reader.release();
+    public void wantFlush() {
+        if (!dirty) {
+            network.markDirty(this);
+            dirty = true;
+        }
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof Error) {
-            loop.fail(cause);
-        }
-        String tlsFailure = Tls.explain(cause);
+    public void onEnd(@Nullable IOException failure) {
+        String tlsFailure = failure == null ? null : Tls.explain(failure);
         if (tlsFailure != null && !known && !closed) {
             loop.log("closing the link with " + peer + ": " + tlsFailure);
         }
-        abort("the link to " + peer + " failed: " + (tlsFailure != null ? tlsFailure : describe(cause)));
+        if (failure == null) {
+            abort("closed by " + peer);
+        } else if (requireNonNull(wire).isConnecting()) {
+            abort("cannot connect to " + peer + ": " + describe(failure));
+        } else {
+            abort("the link to " + peer + " failed: " + (tlsFailure != null ? tlsFailure : describe(failure)));
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        end("closed by this end");
+        reader.release();
+        if (!dialled) {
+            network.onAcceptedClosed();
+        }
     }
 
     @Override
@@ -276,21 +245,19 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
     }
 
     private void write(DirectBuffer frame, int offset, int length) {
-        markDirty();
-        writer.add(requireNonNull(channel), frame, offset, length);
+        wantFlush();
+        requireNonNull(wire).queue.addFrame(frame, offset, length);
     }
 
-    private void markDirty() {
-        if (!dirty) {
-            network.markDirty(this);
-            dirty = true;
-        }
+    private void limitHandshake() {
+        abortAfter(network.handshakeMs(), "the handshake with " + peer + " took over " + network.handshakeMs() + " ms");
     }
 
     private void closeGently(String cause) {
         if (!closed) {
             end(cause);
-            markDirty();
+            requireNonNull(wire).finish();
+            wantFlush();
             abortAfter(LINGER_MS, cause);
         }
     }
@@ -306,7 +273,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link, FrameR
 
     private void abortAfter(long delayMs, String cause) {
         cancelDeadline();
-        deadline = io.schedule(() -> abort(cause), delayMs, TimeUnit.MILLISECONDS);
+        deadline = loop.netty().schedule(() -> abort(cause), delayMs, TimeUnit.MILLISECONDS);
     }
 
     private void cancelDeadline() {

@@ -7,12 +7,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Worker;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.util.NetUtil;
-import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -22,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The links of one loop. */
 final class TcpNetwork implements Network {
-    private static final int ACCEPTED_PER_TURN = 32;
+    private static final int ACCEPTED_PER_TURN = 12;
 
     private final EventLoop loop;
     private final io.netty.channel.EventLoop io;
     private final EventLoop.Host host;
     private final ArrayDeque<TcpLink> dirtyDialled = new ArrayDeque<>();
     private final ArrayDeque<TcpLink> dirtyAccepted = new ArrayDeque<>();
+    private final Scratch scratch = new Scratch();
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
 
@@ -47,14 +43,13 @@ final class TcpNetwork implements Network {
                         address,
                         host.tls(),
                         loop,
-                        io,
-                        (channel, refusal) -> accept(channel, keys, refusal, maxFrameBytes, listener));
+                        (fd, peer, refusal) -> accept(fd, peer, keys, refusal, maxFrameBytes, listener));
     }
 
     @Override
     public Link connect(Address address, Key key, Link.Listener listener) {
         requireLoop();
-        TcpLink link = new TcpLink(this, loop, io, Link.MAX_FRAME_BYTES, listener, address.toString());
+        TcpLink link = new TcpLink(this, loop, Link.MAX_FRAME_BYTES, listener, address.toString());
         link.dial(new ClientHandshake(key, tools), key.identity());
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
@@ -73,6 +68,14 @@ final class TcpNetwork implements Network {
     @Override
     public void flush() {
         flush(false);
+    }
+
+    Scratch scratch() {
+        return scratch;
+    }
+
+    void onAcceptedClosed() {
+        host.ports().onClosed();
     }
 
     long handshakeMs() {
@@ -100,13 +103,17 @@ final class TcpNetwork implements Network {
         return !dirtyAccepted.isEmpty();
     }
 
+    /** Writes more of the callers, until a time. Returns whether any are left. */
+    boolean flushUntil(long deadlineNs) {
+        while (!dirtyAccepted.isEmpty() && loop.nanoTime() - deadlineNs < 0) {
+            dirtyAccepted.remove().flush();
+        }
+        return !dirtyAccepted.isEmpty();
+    }
+
     /** Netty closes the sockets when its loop shuts down. */
     void close() {
         host.ports().leave(loop);
-    }
-
-    static SocketProtocolFamily familyOf(InetSocketAddress address) {
-        return address.getAddress() instanceof Inet4Address ? SocketProtocolFamily.INET : SocketProtocolFamily.INET6;
     }
 
     private void connect(TcpLink link, Address address, InetSocketAddress to) {
@@ -117,22 +124,24 @@ final class TcpNetwork implements Network {
             link.abort("the host " + address.host() + " is unknown");
             return;
         }
-        try {
-            var encryption = host.tls().isRequiredFor(to) ? host.tls().client(address) : null;
-            link.attach(new EpollSocketChannel(familyOf(to)), encryption);
-            link.connect(to);
-        } catch (ChannelException | Tls.Unavailable e) {
-            link.abort("cannot connect to " + address + ": " + TcpLink.describe(e));
-        }
+        link.connect(to, () -> host.tls().isRequiredFor(to) ? host.tls().client(address) : null);
     }
 
     private void accept(
-            Channel channel, Keys keys, @Nullable String refusal, int maxFrameBytes, Link.Listener listener) {
-        InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
-        TcpLink link = new TcpLink(this, loop, io, maxFrameBytes, listener, NetUtil.toSocketAddressString(peer));
+            int fd,
+            InetSocketAddress peer,
+            Keys keys,
+            @Nullable String refusal,
+            int maxFrameBytes,
+            Link.Listener listener) {
+
+        TcpLink link = new TcpLink(this, loop, maxFrameBytes, listener, NetUtil.toSocketAddressString(peer));
+        Wire wire = link.attach(fd);
         link.accept(new ServerHandshake(
-                keys, tools, scope -> refusal != null ? refusal : host.tls().objection(channel, scope)));
-        link.attach(channel, host.tls().server());
+                keys,
+                tools,
+                scope -> refusal != null ? refusal : host.tls().objection(peer, wire.encryption(), scope)));
+        wire.serve(host.tls());
     }
 
     private void requireLoop() {

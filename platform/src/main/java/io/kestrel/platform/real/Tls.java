@@ -2,20 +2,16 @@ package io.kestrel.platform.real;
 
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Scope;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Which links are encrypted, and with what certificates. Only loopback may go without. All files are PEM. */
@@ -81,45 +77,35 @@ public final class Tls {
         return onLoopback || peer.isUnresolved() || !peer.getAddress().isLoopbackAddress();
     }
 
-    ChannelHandler client(Address to) {
+    SSLEngine client(Address to) {
         if (client == null) {
             throw new Unavailable("TLS is required, but the certificate of the cluster's authority was not given");
         }
-        return client.newHandler(FrameWriter.BUFFERS, to.host(), to.port());
+        return client.newEngine(Scratch.POOL, to.host(), to.port());
     }
 
-    /** Lets a client without TLS get as far as its hello, so that it can be told what is wrong. */
     @Nullable
-    ChannelHandler server() {
-        return server == null ? null : new OptionalSslHandler(server);
+    SSLEngine server() {
+        return server == null ? null : server.newEngine(Scratch.POOL);
     }
 
     /** Why an accepted connection may not be used with a key of this scope, if it may not. */
     @Nullable
-    String objection(Channel channel, Scope scope) {
-        SslHandler encryption = channel.pipeline().get(SslHandler.class);
+    String objection(InetSocketAddress peer, @Nullable Encryption encryption, Scope scope) {
         if (encryption == null) {
-            return isRequiredFor((InetSocketAddress) channel.remoteAddress())
-                    ? "TLS required: this connection is not encrypted"
-                    : null;
+            return isRequiredFor(peer) ? "TLS required: this connection is not encrypted" : null;
         }
-        try {
-            if (scope == Scope.NODE) {
-                var unused = encryption.engine().getSession().getPeerCertificates();
-            }
-            return null;
-        } catch (SSLPeerUnverifiedException e) {
-            return "certificate required: a node's key is accepted only with a node's certificate";
-        }
+        return scope == Scope.NODE && !encryption.hasPeerCertificate()
+                ? "certificate required: a node's key is accepted only with a node's certificate"
+                : null;
     }
 
     /** The failure in an operator's words, or null if it is not one of TLS. */
-    static @Nullable String explain(Throwable failure) {
-        Throwable cause = failure instanceof DecoderException ? failure.getCause() : failure;
-        if (cause instanceof NotSslRecordException) {
+    static @Nullable String explain(IOException failure) {
+        if (failure instanceof NotSslRecordException) {
             return "the other end does not use TLS";
         }
-        return cause instanceof SSLException ? "TLS: " + TcpLink.describe(cause) : null;
+        return failure instanceof SSLException ? "TLS: " + TcpLink.describe(failure) : null;
     }
 
     private static SslContext build(SslContextBuilder builder, Path authority) {

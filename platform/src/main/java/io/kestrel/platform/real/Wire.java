@@ -1,0 +1,232 @@
+package io.kestrel.platform.real;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.agrona.BufferUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of one connection, encrypted or not. */
+final class Wire extends TcpSocket {
+    /** So few reads a turn keep a flooding peer from delaying the duty cycles. */
+    private static final int READS_PER_TURN = 4;
+
+    /** Encrypting further ahead of the socket would only delay the first bytes. */
+    private static final int SEALED_BYTES = 128 << 10;
+
+    /** Hears a wire. */
+    interface Owner {
+        void onConnected();
+
+        void onBytes(ByteBuffer bytes);
+
+        /** Something is to be sent, at the end of the turn. */
+        void wantFlush();
+
+        /** The peer has closed, or the wire has failed. */
+        void onEnd(@Nullable IOException failure);
+
+        void onClosed();
+    }
+
+    final SendQueue queue = new SendQueue();
+
+    private final Owner owner;
+    private final Scratch scratch;
+    private @Nullable Encryption encryption;
+
+    /** Set until the first byte has shown whether an accepted peer uses TLS. */
+    private @Nullable Tls undecided;
+
+    private boolean connecting;
+    private boolean paused;
+    private boolean blocked;
+    private boolean finishing;
+
+    Wire(int fd, EventLoop loop, Scratch scratch, Owner owner) {
+        super(fd, loop);
+        this.scratch = scratch;
+        this.owner = owner;
+    }
+
+    /** A client without TLS gets as far as its hello, so that it can be told what is wrong. */
+    void serve(Tls tls) {
+        undecided = tls;
+        watch(true, false);
+    }
+
+    void dial(InetSocketAddress to, @Nullable SSLEngine engine) throws IOException {
+        encryption = engine == null ? null : new Encryption(engine, scratch);
+        connecting = true;
+        connect(to);
+        watch(false, true);
+    }
+
+    boolean isConnecting() {
+        return connecting;
+    }
+
+    @Nullable
+    Encryption encryption() {
+        return encryption;
+    }
+
+    long queuedBytes() {
+        return queue.bytes() + (encryption == null ? 0 : encryption.sealed.bytes());
+    }
+
+    void pauseReads(boolean pause) {
+        if (paused != pause) {
+            paused = pause;
+            watch(!paused, blocked);
+        }
+    }
+
+    /**
+     * Ends the output once the queue has left. Closing with input unread would reset the connection, and the peer might
+     * never see our last frames, so this end goes on reading.
+     */
+    void finish() {
+        finishing = true;
+        pauseReads(false);
+    }
+
+    /** Sends as much as the socket will take, and the rest when it can. */
+    void flush() {
+        if (!blocked && isOpen()) {
+            write();
+        }
+    }
+
+    @Override
+    void onReady(boolean readable, boolean writable) {
+        try {
+            if (connecting) {
+                if (finishConnect()) {
+                    connecting = false;
+                    watch(true, false);
+                    owner.onConnected();
+                }
+                return;
+            }
+            for (int reads = 0; readable && reads < READS_PER_TURN && isOpen(); reads++) {
+                readable = read() && !paused;
+            }
+        } catch (IOException e) {
+            fail(e);
+        }
+        if (writable && blocked && isOpen()) {
+            // Not written here: nothing may leave before the duty cycles have run without failing.
+            setBlocked(false);
+            owner.wantFlush();
+        }
+    }
+
+    @Override
+    void onClosed() {
+        queue.clear();
+        if (encryption != null) {
+            encryption.release();
+        }
+        owner.onClosed();
+    }
+
+    /** Returns whether there may be more. */
+    private boolean read() throws IOException {
+        ByteBuffer received = scratch.received.clear();
+        if (encryption != null) {
+            encryption.resume(received);
+        }
+        int count = recvAddress(scratch.receivedAddress, received.position(), received.limit());
+        if (count < 0) {
+            owner.onEnd(null);
+            return false;
+        }
+        received.limit(received.position() + count).position(0);
+        if (undecided != null && count > 0) {
+            SSLEngine engine = received.get(0) == Encryption.FIRST_BYTE ? undecided.server() : null;
+            encryption = engine == null ? null : new Encryption(engine, scratch);
+            undecided = null;
+        }
+        boolean full = received.limit() == received.capacity();
+        if (encryption == null) {
+            owner.onBytes(received);
+        } else {
+            readEncrypted(encryption, received);
+        }
+        return full;
+    }
+
+    private void readEncrypted(Encryption tls, ByteBuffer received) throws SSLException {
+        ByteBuffer text = tls.open(received);
+        boolean ended = tls.isEnded();
+        if (queuedBytes() > 0) {
+            owner.wantFlush();
+        }
+        owner.onBytes(text);
+        if (ended) {
+            owner.onEnd(null);
+        }
+    }
+
+    private void write() {
+        try {
+            boolean sent = encryption == null ? send(queue) : sendEncrypted(encryption);
+            if (!sent) {
+                setBlocked(true);
+            } else if (finishing && queue.bytes() == 0 && !isOutputShutdown()) {
+                shutdown(false, true);
+            }
+        } catch (IOException e) {
+            fail(e);
+        } catch (NotYetConnectedException reset) {
+            owner.onEnd(null);
+        }
+    }
+
+    private boolean sendEncrypted(Encryption tls) throws IOException {
+        boolean more = true;
+        while (more) {
+            while (more && tls.sealed.bytes() < SEALED_BYTES) {
+                more = queue.bytes() > 0 && tls.seal(queue);
+            }
+            if (!send(tls.sealed)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the socket took it all. */
+    private boolean send(SendQueue from) throws IOException {
+        while (from.bytes() > 0) {
+            ByteBuffer bytes = from.peek(scratch.toSend);
+            int offered = bytes.remaining();
+            int taken = sendAddress(BufferUtil.address(bytes), bytes.position(), bytes.limit());
+            from.skip(taken);
+            if (taken < offered) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void fail(IOException failure) {
+        if (failure instanceof SSLException && encryption != null) {
+            try {
+                send(encryption.sealed);
+            } catch (IOException alertIsLost) {
+                failure.addSuppressed(alertIsLost);
+            }
+        }
+        owner.onEnd(failure);
+    }
+
+    private void setBlocked(boolean full) {
+        blocked = full;
+        watch(!paused, blocked);
+    }
+}
