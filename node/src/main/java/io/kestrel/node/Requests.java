@@ -32,6 +32,7 @@ final class Requests {
     private final Parts parts;
     private final Routes routes;
     private final Valve valve;
+    private final Confirmations confirmations;
 
     /** Gateways with waiting batches, which take turns. */
     private final Deque<Session> waiting = new ArrayDeque<>();
@@ -43,6 +44,7 @@ final class Requests {
         this.parts = parts;
         this.routes = routes;
         this.valve = valve;
+        this.confirmations = new Confirmations(parts.platform().nanoTime());
         this.nextPressureNs = parts.platform().nanoTime();
     }
 
@@ -51,6 +53,7 @@ final class Requests {
             nextPressureNs = nowNs + 10_000_000;
             pressure = routes.pressure();
         }
+        confirmations.poll(nowNs);
         while (!waiting.isEmpty() && valve.isOpen()) {
             Session session = waiting.removeFirst();
             submit(session, session.batches.removeFirst());
@@ -62,6 +65,7 @@ final class Requests {
 
     void forget(Session session) {
         waiting.remove(session);
+        confirmations.forget(session);
         session.batches.clear();
         session.unansweredBytes = 0;
     }
@@ -115,7 +119,13 @@ final class Requests {
                     session,
                     new LogCommand.Append(stream, append.epoch(), block),
                     charge(session, block.messages()),
-                    applied -> answer(session, stream, attempt, applied.refusal()));
+                    applied -> {
+                        if (applied.refusal() == null) {
+                            confirmations.onAppended(session, tailOf(stream, attempt));
+                        } else {
+                            answer(session, stream, attempt, applied.refusal());
+                        }
+                    });
         }
     }
 
@@ -173,7 +183,7 @@ final class Requests {
                 session,
                 new LogCommand.Submit(batch),
                 bytes + OVERHEAD_BYTES,
-                applied -> session.send(new NodeMessage.Submitted(bytes)));
+                applied -> confirmations.onSubmitted(session, bytes));
     }
 
     private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
@@ -216,12 +226,12 @@ final class Requests {
     }
 
     private void answer(Session session, String stream, long attempt, NodeMessage.@Nullable Refusal refusal) {
-        if (refusal != null) {
-            session.send(new NodeMessage.Refused(stream, attempt, refusal));
-        } else {
-            Position tail = parts.host().inlet(stream).tail();
-            session.send(new NodeMessage.Tail(
-                    stream, attempt, tail, parts.host().machine().consumedId(stream, tail.id()), pressure));
-        }
+        session.send(refusal != null ? new NodeMessage.Refused(stream, attempt, refusal) : tailOf(stream, attempt));
+    }
+
+    private NodeMessage.Tail tailOf(String stream, long attempt) {
+        Position tail = parts.host().inlet(stream).tail();
+        return new NodeMessage.Tail(
+                stream, attempt, tail, parts.host().machine().consumedId(stream, tail.id()), pressure);
     }
 }

@@ -1,0 +1,56 @@
+package io.kestrel.node;
+
+import io.kestrel.protocol.NodeMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tells senders what has been applied. That only opens their windows and lets them trim, so under load it is said in
+ * bulk: each message would cost this leader a send and the sender a wake-up, on an order's path.
+ */
+final class Confirmations {
+    private static final long EVERY_NS = 2_000_000;
+
+    private final Map<Session, Owed> owed = new LinkedHashMap<>();
+    private long nextNs;
+
+    private static final class Owed {
+        final Map<String, NodeMessage.Tail> tails = new LinkedHashMap<>();
+        int submittedBytes;
+    }
+
+    Confirmations(long nowNs) {
+        nextNs = nowNs;
+    }
+
+    void onSubmitted(Session session, int bytes) {
+        owedTo(session).submittedBytes += bytes;
+    }
+
+    void onAppended(Session session, NodeMessage.Tail tail) {
+        owedTo(session).tails.put(tail.stream(), tail);
+    }
+
+    void poll(long nowNs) {
+        if (!owed.isEmpty() && nowNs - nextNs >= 0) {
+            nextNs = nowNs + EVERY_NS;
+            owed.forEach(Confirmations::send);
+            owed.clear();
+        }
+    }
+
+    void forget(Session session) {
+        owed.remove(session);
+    }
+
+    private Owed owedTo(Session session) {
+        return owed.computeIfAbsent(session, key -> new Owed());
+    }
+
+    private static void send(Session session, Owed owed) {
+        if (owed.submittedBytes > 0) {
+            session.send(new NodeMessage.Submitted(owed.submittedBytes));
+        }
+        owed.tails.values().forEach(session::send);
+    }
+}
