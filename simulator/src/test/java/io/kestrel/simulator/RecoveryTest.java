@@ -122,10 +122,11 @@ class RecoveryTest {
                 .orElseThrow();
         long commitIndex = scenario.statusOf(old).commitIndex();
 
-        // Before the crash, which may hold up a link's reset for longer than the old leader lasts.
-        scenario.world.network().linksOf(old.host()).forEach(SimLink::reset);
+        // After a mere crash, its links' resets could wait behind its slow death until the old leader had given up.
+        forgetful.host().cutPower();
         scenario.replaceDisk(forgetful, SimDisk.Backup.EMPTY);
         scenario.cut(successor, "matching-1");
+        scenario.world.network().linksOf(old.host()).forEach(SimLink::reset);
         scenario.world.network().mend(List.of(old.host()), List.of(forgetful.host()));
         scenario.world.network().mend(List.of(forgetful.host()), List.of(old.host()));
         forgetful.host().start();
