@@ -59,7 +59,7 @@ final class KeyCommands {
     static final class Revoke extends KeyCommand {
         @Override
         void run(Cluster cluster) throws IOException {
-            if (identity().equals(NodeCommand.LEDGER_KEY)) {
+            if (identity().equals(LedgerProcess.KEY)) {
                 throw new IllegalArgumentException("that is the key of the cluster's own ledger");
             }
             if (identity().equals(cluster.adminKey().identity())) {

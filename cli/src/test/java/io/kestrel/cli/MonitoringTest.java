@@ -13,6 +13,7 @@ import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.metrics.Metric;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -83,10 +84,15 @@ class MonitoringTest {
         try (TestCluster local = new TestCluster(dir).up("--tls --replicas 1");
                 Cluster cluster = local.open()) {
             String key = local.ok("key read prometheus").get(0);
+            String nextKey = local.ok("key read prometheus --serial 2").get(0);
+            Path keyFile = local.keyFile("read prometheus");
             String tradeKey = local.ok("key trade 1").get(0);
             for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
                 awaitPage(cluster, node, "/ready", new Page(200, "ready\n"));
-                assertThat(get(cluster, node, "/metrics", key).text()).contains("kestrel_ready{");
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> get(cluster, node, "/metrics", key).text().contains("kestrel_ready{")))
+                        .isTrue();
                 for (String bad : List.of("", "nonsense", tradeKey, key.replace("prometheus", "other"))) {
                     Page page = get(cluster, node, "/metrics", bad);
                     assertThat(page.status()).isEqualTo(401);
@@ -98,11 +104,24 @@ class MonitoringTest {
                         .isInstanceOf(IOException.class);
             }
             local.ok("revoke read prometheus");
-            assertThat(Await.until(
-                            TestCluster.PATIENCE,
-                            () -> get(cluster, "oms-1-a", "/metrics", key)
-                                    .equals(new Page(401, "the key is revoked\n"))))
-                    .isTrue();
+            for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
+                awaitPage(cluster, node, "/metrics", key, new Page(401, "the key is revoked\n"));
+            }
+            assertThat(local.ok("status --key-file " + keyFile)).anyMatch(line -> line.matches("ledger-1 .*revoked"));
+
+            local.ok("stop oms-1-a");
+            assertThat(get(cluster, "ledger-1", "/metrics", key).status()).isEqualTo(401);
+            assertThat(get(cluster, "ledger-1", "/metrics", nextKey).status()).isEqualTo(200);
+            local.ok("stop ledger-1");
+            local.ok("start ledger-1");
+            local.awaitStatus(
+                    "the ledger", status -> status.node("ledger-1").role().equals("serving"));
+            awaitPage(
+                    cluster,
+                    "ledger-1",
+                    "/metrics",
+                    key,
+                    new Page(401, "order management has yet to say whether the key is revoked\n"));
         }
     }
 
@@ -152,8 +171,18 @@ class MonitoringTest {
     }
 
     private static void awaitPage(Cluster cluster, String node, String path, Page expected) throws IOException {
-        assertThat(Await.until(
-                        TestCluster.PATIENCE, () -> get(cluster, node, path, "").equals(expected)))
+        awaitPage(cluster, node, path, "", expected);
+    }
+
+    private static void awaitPage(Cluster cluster, String node, String path, String key, Page expected)
+            throws IOException {
+        assertThat(Await.until(TestCluster.PATIENCE, () -> {
+                    try {
+                        return get(cluster, node, path, key).equals(expected);
+                    } catch (ConnectException stillStarting) {
+                        return false;
+                    }
+                }))
                 .as(node + path + " gives " + expected)
                 .isTrue();
     }

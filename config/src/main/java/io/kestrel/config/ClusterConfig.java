@@ -25,28 +25,9 @@ public record ClusterConfig(
         boolean tlsOnLoopback,
         Placement placement) {
 
-    /** A new cluster, whose streams are dealt to its bus groups. */
-    public ClusterConfig(
-            String id,
-            long generation,
-            int instruments,
-            int accounts,
-            String kafka,
-            Tuning tuning,
-            List<NodeConfig> nodes,
-            boolean tlsOnLoopback) {
-        this(id, generation, instruments, accounts, kafka, tuning, nodes, tlsOnLoopback, Placement.dealt(nodes));
-    }
-
-    public ClusterConfig(
-            String id,
-            long generation,
-            int instruments,
-            int accounts,
-            String kafka,
-            Tuning tuning,
-            List<NodeConfig> nodes) {
-        this(id, generation, instruments, accounts, kafka, tuning, nodes, false);
+    /** A new cluster on the built-in bus, with no TLS on loopback. Its streams are dealt to its bus groups. */
+    public static ClusterConfig of(String id, int instruments, int accounts, Tuning tuning, List<NodeConfig> nodes) {
+        return new ClusterConfig(id, 1, instruments, accounts, "", tuning, nodes, false, Placement.dealt(nodes));
     }
 
     /** Whether any link is encrypted. Those that leave loopback always are. */

@@ -1,7 +1,5 @@
 package io.kestrel.config;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
@@ -10,12 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -26,7 +19,6 @@ public final class ClusterFile {
     public static final int MAX_INSTRUMENTS = 100_000;
     public static final int MAX_ACCOUNTS = 10_000_000;
     private static final int MAX_BYTES = 1 << 20;
-    private static final int MAX_MEMBERS = 7;
 
     private ClusterFile() {}
 
@@ -82,7 +74,7 @@ public final class ClusterFile {
                 nodes,
                 top.flag("tls_on_loopback"),
                 StreamTable.read(top.has("stream") ? top.sections("stream") : List.of(), nodes));
-        checkGroups(config, top);
+        Soundness.checkGroups(config, top);
         return config;
     }
 
@@ -101,34 +93,6 @@ public final class ClusterFile {
                         .collect(Collectors.joining()) + StreamTable.write(config.placement());
     }
 
-    /** The text of a file with one more node. Its comments and layout are kept. */
-    public static String withNode(String text, NodeConfig node, Path home) {
-        return text.stripTrailing() + "\n\n" + NodeTable.write(node, home);
-    }
-
-    /** The text of a file that places one more stream. */
-    public static String withStream(String text, String stream, String bus) {
-        return text.stripTrailing() + "\n" + StreamTable.write(new Placement(Map.of(stream, bus), Map.of()));
-    }
-
-    /** The text of a file without one node's table. The rest is kept as it is. */
-    public static String withoutNode(String text, String name) {
-        return Arrays.stream(text.split("(?m)^(?=[ \\t]*\\[)", -1))
-                .filter(table -> !Toml.parse(table).isArray("node")
-                        || !name.equals(requireNonNull(Toml.parse(table).getArray("node"))
-                                .getTable(0)
-                                .getString("name")))
-                .collect(Collectors.joining());
-    }
-
-    /** The text of a file with another generation. The rest is kept as it is. */
-    public static String withGeneration(String text, long generation) {
-        String line = "generation = " + generation;
-        Matcher old = Pattern.compile("(?m)^[ \\t]*[\"']?generation[\"']?[ \\t]*=[^#\\r\\n]*")
-                .matcher(text);
-        return old.find() ? old.replaceFirst(line) : line + "\n" + text.replace("\uFEFF", "");
-    }
-
     /** Parses {@code HOST:PORT} as the file does. */
     public static Address address(String text) {
         return NodeTable.parseAddress(text)
@@ -143,46 +107,9 @@ public final class ClusterFile {
         List<NodeConfig> nodes = new ArrayList<>();
         for (Section section : sections) {
             NodeConfig node = NodeTable.read(section);
-            if (file.startsWith(node.dataDir()) || node.dataDir().startsWith(file.resolveSibling("secrets"))) {
-                throw section.error("data_dir", "must be apart from this file and the secrets beside it");
-            }
-            if (Set.copyOf(node.addresses()).size() < node.addresses().size()) {
-                throw section.error("address", node.name() + " uses one port twice");
-            }
-            nodes.forEach(earlier -> checkApart(node, earlier, section));
+            Soundness.checkApart(node, nodes, file, section);
             nodes.add(node);
         }
         return List.copyOf(nodes);
-    }
-
-    private static void checkApart(NodeConfig node, NodeConfig earlier, Section section) {
-        if (node.name().equals(earlier.name())) {
-            throw section.error("name", "there is already a node named " + node.name());
-        }
-        for (Address address : node.addresses()) {
-            if (earlier.addresses().contains(address)) {
-                throw section.error("address", earlier.name() + " already listens on " + address);
-            }
-        }
-        if (node.address().host().equals(earlier.address().host())
-                && (node.dataDir().startsWith(earlier.dataDir())
-                        || earlier.dataDir().startsWith(node.dataDir()))) {
-            throw section.error("data_dir", "overlaps that of " + earlier.name() + ", on the same host");
-        }
-    }
-
-    private static void checkGroups(ClusterConfig config, Section top) {
-        for (String kind : config.kafka().isEmpty() ? List.of("oms", "matching", "bus") : List.of("oms", "matching")) {
-            for (int number = 1; number <= Math.max(1, config.groups(kind)); number++) {
-                String group = kind + "-" + number;
-                int members = config.members(group).size();
-                if (members == 0) {
-                    throw top.error("node", "group " + group + " has no nodes; groups count from 1 without gaps");
-                }
-                if (members > MAX_MEMBERS) {
-                    throw top.error("node", "group " + group + " has " + members + " nodes, of at most " + MAX_MEMBERS);
-                }
-            }
-        }
     }
 }

@@ -59,10 +59,10 @@ class ClusterFileTest {
         var node = new NodeConfig("gateway-1", "gateway", new Address("127.0.0.1", 7003), Path.of("/srv/gateway"))
                 .withPorts(new NodeConfig.Ports(7004, 7005, 7006));
 
-        String grown = ClusterFile.withNode(text, node, Path.of("/etc/kestrel"));
+        String grown = ClusterEdits.withNode(text, node, Path.of("/etc/kestrel"));
 
         assertThat(ClusterFile.parse(grown, FILE).node("gateway-1")).isEqualTo(node);
-        assertThat(ClusterFile.withoutNode(grown, "gateway-1").strip()).isEqualTo(text.strip());
+        assertThat(ClusterEdits.withoutNode(grown, "gateway-1").strip()).isEqualTo(text.strip());
     }
 
     @Test

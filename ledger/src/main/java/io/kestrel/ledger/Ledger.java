@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Bus;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /** The ledger process: posts every trades stream, each on a worker of its own, and answers for its progress. */
@@ -35,12 +37,14 @@ public final class Ledger {
 
     private final Database database;
     private final Worker auditor;
+    private final Predicate<Identity> revoked;
     private final Map<String, Poster.Progress> progress = new LinkedHashMap<>();
     private int queuedAudits;
 
     /** Listens and starts posting. Call it on the loop. */
-    public Ledger(Platform platform, ClusterConfig config, String name, Bus bus) {
+    public Ledger(Platform platform, ClusterConfig config, String name, Bus bus, Predicate<Identity> revoked) {
         this.platform = platform;
+        this.revoked = revoked;
         this.config = config;
         this.name = name;
         this.database = Database.of(config.node(name));
@@ -113,7 +117,10 @@ public final class Ledger {
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
             NodeMessage request = NodeMessage.CODEC.decode(frame);
-            if (request instanceof NodeMessage.GetStatus) {
+            if (revoked.test(link.identity())) {
+                send(link, new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, "refused: this key is revoked"));
+                link.close();
+            } else if (request instanceof NodeMessage.GetStatus) {
                 send(link, new NodeMessage.Status(status()));
             } else if (request instanceof NodeMessage.Call call) {
                 onAudit(link, call.call(), Audit.Query.CODEC.decode(call.body()).omsGroup());

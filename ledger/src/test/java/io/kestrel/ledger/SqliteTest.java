@@ -35,12 +35,10 @@ class SqliteTest extends PostingContract {
                 "ledger",
                 new Address("127.0.0.1", PostgresTest.freePort()),
                 folder.resolve("odd? name#%41"));
-        var config = new ClusterConfig(
+        var config = ClusterConfig.of(
                 CLUSTER,
-                1,
                 0,
                 0,
-                "",
                 Tuning.DEFAULT,
                 List.of(
                         ledger,
@@ -52,7 +50,7 @@ class SqliteTest extends PostingContract {
         try (EventLoop loop = EventLoop.server("ledger-a", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
                 var operator = new Connections(keys.issue(new Identity(Scope.READ, "reader", 1)), Tls.NONE);
                 var trader = new Connections(keys.issue(new Identity(Scope.TRADE, "1", 1)), Tls.NONE)) {
-            loop.call(() -> new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0, id -> {})));
+            loop.call(() -> new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0, id -> {}), key -> false));
             NodeClient node = operator.node(ledger.member());
             while (!node.status(timeout).inputs().stream()
                     .allMatch(input -> input.tail().equals(end))) {

@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,32 +23,34 @@ import org.jspecify.annotations.Nullable;
  * the metrics need a key. The other two give one word to anyone.
  */
 public final class Endpoints {
+    public static final String REVOKED = "the key is revoked";
+
     private static final String BEARER = "Bearer ";
     private static final Set<Scope> READERS = Set.of(Scope.READ, Scope.ADMIN);
 
     private final NodeConfig node;
     private final Probes probes;
     private final @Nullable Keys keys;
-    private final Predicate<Identity> revoked;
+    private final Function<Identity, String> vetting;
     private @Nullable MetricsHandler metrics;
 
-    private Endpoints(NodeConfig node, Probes probes, @Nullable Keys keys, Predicate<Identity> revoked) {
+    private Endpoints(NodeConfig node, Probes probes, @Nullable Keys keys, Function<Identity, String> vetting) {
         this.node = node;
         this.probes = probes;
         this.keys = keys;
-        this.revoked = revoked;
+        this.vetting = vetting;
     }
 
-    /** Serves the node's HTTP port, if it has one. {@code revoked} is called on any thread. */
-    public static Optional<WebServer> open(Cluster cluster, NodeConfig node, Probes probes, Predicate<Identity> revoked)
-            throws IOException {
+    /** Serves the node's HTTP port, if it has one. {@code vetting} says why a genuine key is refused, or nothing, on any thread. */
+    public static Optional<WebServer> open(
+            Cluster cluster, NodeConfig node, Probes probes, Function<Identity, String> vetting) throws IOException {
         if (node.ports().http() == 0) {
             return Optional.empty();
         }
         // The first reading loads classes on the loop, which is better done now than by a leader under load.
         var unused = probes.read();
         boolean guarded = cluster.config().usesTls();
-        var pages = new Endpoints(node, probes, guarded ? cluster.secrets().keys() : null, revoked);
+        var pages = new Endpoints(node, probes, guarded ? cluster.secrets().keys() : null, vetting);
         return Optional.of(new WebServer(
                 new Address(node.address().host(), node.ports().http()),
                 guarded ? Https.serving(cluster.secrets().certificates(), node) : null,
@@ -91,9 +93,7 @@ public final class Endpoints {
         }
         try {
             Identity caller = keys.verify(authorization.substring(BEARER.length()));
-            return !READERS.contains(caller.scope())
-                    ? "this needs a read or admin key"
-                    : revoked.test(caller) ? "the key is revoked" : "";
+            return READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a read or admin key";
         } catch (MalformedException e) {
             return String.valueOf(e.getMessage());
         }

@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Placement;
@@ -47,12 +48,12 @@ public final class Growth {
         List<NodeConfig> nodes = nodesOf(config, group, hosts, firstPort);
         String text = Files.readString(cluster.file());
         for (NodeConfig node : nodes) {
-            text = ClusterFile.withNode(
+            text = ClusterEdits.withNode(
                     text, node, requireNonNull(cluster.file().getParent()));
         }
         Optional<String> stream = Placement.streamOf(group);
         if (stream.isPresent() && !onKafka) {
-            text = ClusterFile.withStream(text, stream.get(), busGroup == 0 ? emptiestBus(config) : "bus-" + busGroup);
+            text = ClusterEdits.withStream(text, stream.get(), busGroup == 0 ? emptiestBus(config) : "bus-" + busGroup);
         }
         if (ClusterFile.parse(text, cluster.file()).usesTls() != config.usesTls()) {
             throw new IllegalArgumentException(

@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Placement;
 import io.kestrel.config.Tuning;
 import io.kestrel.platform.Address;
 import java.nio.file.Path;
@@ -165,7 +166,15 @@ public final class Layout {
             nodes.set(i, nodes.get(i).withPorts(nodes.get(i).ports().withHttp(nextPort++)));
         }
         return new ClusterConfig(
-                UUID.randomUUID().toString(), 1, instruments, accounts, kafka, tuning(), nodes, tlsOnLoopback);
+                UUID.randomUUID().toString(),
+                1,
+                instruments,
+                accounts,
+                kafka,
+                tuning(),
+                nodes,
+                tlsOnLoopback,
+                Placement.dealt(nodes));
     }
 
     private List<String> replicaGroups() {

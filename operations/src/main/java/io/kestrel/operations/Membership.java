@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.ClusterStatus.NodeState;
@@ -72,7 +73,7 @@ public final class Membership {
         }
         String text = Files.readString(cluster.file());
         for (NodeConfig leaver : members.subList(Math.min(size, members.size()), members.size())) {
-            text = ClusterFile.withoutNode(text, leaver.name());
+            text = ClusterEdits.withoutNode(text, leaver.name());
         }
         Set<String> names =
                 cluster.config().nodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
@@ -96,7 +97,7 @@ public final class Membership {
                         "",
                         NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : ++port));
                 Ports.requireFree(joiner);
-                text = ClusterFile.withNode(
+                text = ClusterEdits.withNode(
                         text, joiner, requireNonNull(cluster.file().getParent()));
                 count++;
             }

@@ -106,7 +106,7 @@ record BadDisks(String group) implements Drill {
 
     private static DataFolder ofAnotherCluster(Rig rig, String node) throws IOException {
         ClusterConfig own = rig.cluster.config();
-        ClusterConfig other = new ClusterConfig("other-" + own.id(), 1, 0, 0, "", own.tuning(), own.nodes());
+        ClusterConfig other = ClusterConfig.of("other-" + own.id(), 0, 0, own.tuning(), own.nodes());
         Path folder = rig.folder().resolve("other-cluster");
         try (FileDisk disk = FileDisk.lock(folder)) {
             Node.format(other, node, disk, SharedScratchpad.open(other.id(), node));

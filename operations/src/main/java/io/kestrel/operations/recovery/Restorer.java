@@ -2,6 +2,7 @@ package io.kestrel.operations.recovery;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Backfill;
@@ -61,7 +62,7 @@ public final class Restorer {
         }
         List<NodeConfig> nodes = stoppedNodes(old);
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
-        DurableFiles.write(old.file(), ClusterFile.withGeneration(Files.readString(old.file()), plan.generation()));
+        DurableFiles.write(old.file(), ClusterEdits.withGeneration(Files.readString(old.file()), plan.generation()));
         ClusterConfig config = ClusterFile.read(old.file());
         for (NodeConfig node : nodes) {
             if (node.isReplica()) {

@@ -66,7 +66,7 @@ public record Shape(int replicas, int omsGroups, int matchingGroups, int busGrou
         for (int i = 1; i <= GATEWAYS; i++) {
             nodes.add(node("gateway-" + i, NodeConfig.GATEWAY));
         }
-        return new ClusterConfig(clusterId, 1, INSTRUMENTS, ACCOUNTS, "", tuning, nodes);
+        return ClusterConfig.of(clusterId, INSTRUMENTS, ACCOUNTS, tuning, nodes);
     }
 
     private void addGroups(List<NodeConfig> nodes, String kind, int groups) {

@@ -63,7 +63,7 @@ final class TradingFloor {
         ClusterConfig usual = shape.config("simulated");
         List<NodeConfig> nodes = new ArrayList<>(usual.nodes());
         nodes.add(new NodeConfig("watched", NodeConfig.GATEWAY, WATCHED, Path.of("watched")));
-        ClusterConfig config = new ClusterConfig(usual.id(), 1, Shape.INSTRUMENTS, Shape.ACCOUNTS, "", tuning, nodes);
+        ClusterConfig config = ClusterConfig.of(usual.id(), Shape.INSTRUMENTS, Shape.ACCOUNTS, tuning, nodes);
         gatewayHost = world.addHost(
                 "watched",
                 (started, disk, scratchpad) ->

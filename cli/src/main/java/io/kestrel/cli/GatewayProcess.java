@@ -1,0 +1,40 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.gateway.Gateway;
+import io.kestrel.operations.Host;
+import io.kestrel.platform.real.EventLoop;
+import java.io.IOException;
+
+/** Runs a gateway: loops for the binary protocol, and {@link TextPorts}. */
+final class GatewayProcess {
+    private static final int MAX_LOOPS = 4;
+    private static final long PACE_NS = 300_000;
+
+    private GatewayProcess() {}
+
+    static void run(NodeStart start) throws IOException {
+        String name = start.node().name();
+        long loops = loopCount(start.config(), start.node());
+        for (int i = 0; i < loops; i++) {
+            EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
+            loop.execute(() -> loop.pace(PACE_NS));
+            Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key()));
+            start.probes().add(loop, gateway.sessions()::measure);
+            start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
+        }
+        TextPorts.open(start.loop(), start.cluster(), start.node(), start.key(), start.probes(), start.watch());
+        start.serve(start.followRevocations());
+    }
+
+    /** Each loop reads every report, so a gateway takes more only where cores are spare. */
+    private static long loopCount(ClusterConfig config, NodeConfig node) {
+        long gateways = config.members(NodeConfig.GATEWAY).stream()
+                .filter(gateway ->
+                        gateway.address().host().equals(node.address().host()))
+                .count();
+        long spareCores = Host.local().cores() - (config.nodesBeside(node) - gateways);
+        return Math.max(1, Math.min(MAX_LOOPS, spareCores * 3 / 5 / gateways));
+    }
+}

@@ -1,0 +1,34 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Bus;
+import io.kestrel.client.Connections;
+import io.kestrel.client.RevokedKeys;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.EventLoop;
+import java.io.IOException;
+
+/** Runs a ledger, which reads the bus as any consumer does. */
+final class LedgerProcess {
+    static final Identity KEY = new Identity(Scope.READ, NodeConfig.LEDGER, 1);
+
+    private LedgerProcess() {}
+
+    static void run(NodeStart start) throws IOException {
+        Cluster cluster = start.cluster();
+        EventLoop loop = start.loop();
+        try (Connections connections =
+                        new Connections(cluster.key(KEY), cluster.secrets().clientTls());
+                Bus bus = cluster.busOver(connections)) {
+            RevokedKeys revoked = start.followRevocations();
+            Ledger ledger = loop.call(
+                    () -> new Ledger(loop, start.config(), start.node().name(), bus, revoked::contains));
+            start.watch().onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));
+            start.probes().add(loop, ledger::measure);
+            start.serve(revoked);
+        }
+    }
+}

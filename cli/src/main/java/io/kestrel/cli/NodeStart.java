@@ -1,0 +1,56 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.RevokedKeys;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.monitoring.Endpoints;
+import io.kestrel.monitoring.Probes;
+import io.kestrel.monitoring.WebServer;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.FileWatch;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.EventLoop;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, and its probes. */
+record NodeStart(Cluster cluster, NodeConfig node, EventLoop loop, Key key, FileWatch watch, Probes probes) {
+    static NodeStart of(Cluster cluster, NodeConfig node) throws IOException {
+        EventLoop loop = EventLoop.server(
+                node.name(), cluster.secrets().keys(), cluster.secrets().nodeTls(node));
+        loop.log("starts on " + node.address() + " as pid "
+                + ProcessHandle.current().pid());
+        Key key = cluster.key(new Identity(Scope.NODE, node.name(), 1));
+        return new NodeStart(cluster, node, loop, key, new FileWatch(cluster, loop::log), new Probes());
+    }
+
+    ClusterConfig config() {
+        return cluster.config();
+    }
+
+    /** Every order-management group is told of every revocation, so the first will do. */
+    RevokedKeys followRevocations() {
+        return loop.call(() -> {
+            RevokedKeys revoked = new RevokedKeys(loop, config().members("oms-1"), key);
+            loop.add(revoked::poll);
+            return revoked;
+        });
+    }
+
+    void serve(RevokedKeys revoked) throws IOException {
+        serve(caller -> revoked.contains(caller)
+                ? Endpoints.REVOKED
+                : revoked.isKnown() ? "" : "order management has yet to say whether the key is revoked");
+    }
+
+    /** Watches the file and serves the HTTP port until the loop ends. See {@link Endpoints#open}. */
+    void serve(Function<Identity, String> objection) throws IOException {
+        watch.start();
+        Optional<WebServer> http = Endpoints.open(cluster, node, probes, objection);
+        loop.awaitEnd();
+        http.ifPresent(WebServer::close);
+    }
+}

@@ -1,0 +1,55 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.kafka.KafkaEndpoints;
+import io.kestrel.lab.Threads;
+import io.kestrel.monitoring.Endpoints;
+import io.kestrel.node.Node;
+import io.kestrel.operations.Host;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.FileDisk;
+import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.simulator.Rehearsal;
+import io.kestrel.stream.BusAccess;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Runs a member of order management, matching or the bus. */
+final class ReplicaProcess {
+    private ReplicaProcess() {}
+
+    static void run(NodeStart start) throws IOException {
+        try (FileDisk disk = FileDisk.lock(start.node().dataDir())) {
+            Node node = open(start, disk);
+            start.watch().onGrowth(start.loop(), node::onGrowth);
+            start.probes().add(start.loop(), node::measure);
+            rehearseFailover(start);
+            start.serve(caller -> node.refuses(caller) ? Endpoints.REVOKED : "");
+        }
+    }
+
+    private static Node open(NodeStart start, FileDisk disk) throws IOException {
+        ClusterConfig config = start.config();
+        EventLoop loop = start.loop();
+        String name = start.node().name();
+        SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
+        if (config.kafka().isEmpty()) {
+            return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness));
+        }
+        Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
+        BusAccess kafka = new KafkaEndpoints(start.cluster().kafka(), margin, loop, loop::log);
+        return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness, kafka));
+    }
+
+    /** It takes a few seconds of one core, which is not worth it where nodes share cores. */
+    private static void rehearseFailover(NodeStart start) {
+        EventLoop loop = start.loop();
+        if (Host.local().cores() >= 2 * start.config().nodesBeside(start.node())) {
+            long startNs = loop.nanoTime();
+            Threads.start("rehearsal", () -> {
+                Rehearsal.run();
+                loop.log("rehearsed a failover in " + (loop.nanoTime() - startNs) / 1_000_000 + " ms");
+            });
+        }
+    }
+}

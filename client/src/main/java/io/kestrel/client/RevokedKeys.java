@@ -1,0 +1,87 @@
+package io.kestrel.client;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows an order-management group's list of revoked keys, for a process that is not a replica. What it has learnt
+ * still holds while the group is away. Poll it on the loop, and ask it on any thread.
+ */
+public final class RevokedKeys implements Caller.Answer {
+    private static final long EVERY_NS = 1_000_000_000;
+
+    private final Caller caller;
+    private final Set<Identity> revoked = ConcurrentHashMap.newKeySet();
+    private volatile boolean known;
+    private int count;
+    private @Nullable Identity last;
+    private long nextAskNs;
+
+    public RevokedKeys(Platform platform, List<Member> omsMembers, Key key) {
+        this.caller = new Caller(platform, omsMembers, key);
+        this.nextAskNs = platform.nanoTime();
+    }
+
+    /** Whether the whole list has been read at least once. */
+    public boolean isKnown() {
+        return known;
+    }
+
+    /** Traders' keys are not kept: order management checks those itself, at each logon. */
+    public boolean contains(Identity key) {
+        return revoked.contains(key);
+    }
+
+    public boolean poll(long nowNs) {
+        caller.poll(nowNs);
+        if (nowNs - nextAskNs >= 0 && caller.unanswered() == 0) {
+            nextAskNs = nowNs + EVERY_NS;
+            ask();
+        }
+        return false;
+    }
+
+    @Override
+    public void onReply(DirectBuffer body) {
+        if (!(OmsReply.CODEC.decode(body) instanceof OmsReply.Revocations page)) {
+            return;
+        }
+        List<Identity> keys = page.keys();
+        if (count > 0 && (keys.isEmpty() || !keys.get(0).equals(last))) {
+            // A restore has shortened the list.
+            count = 0;
+            ask();
+            return;
+        }
+        keys.stream().filter(key -> key.scope() != Scope.TRADE).forEach(revoked::add);
+        count = skip() + keys.size();
+        last = keys.isEmpty() ? null : keys.get(keys.size() - 1);
+        if (page.more()) {
+            ask();
+        } else {
+            known = true;
+        }
+    }
+
+    @Override
+    public void onRejected(String cause) {}
+
+    private void ask() {
+        caller.call(true, OmsCall.CODEC.encode(new OmsCall.GetRevocations(skip())), this);
+    }
+
+    /** Each page starts with the last key of the one before, which shows that it is still the same list. */
+    private int skip() {
+        return Math.max(0, count - 1);
+    }
+}

@@ -1,0 +1,44 @@
+package io.kestrel.config;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.tomlj.Toml;
+
+/** Changes to the text of a cluster's file, which keep the operator's comments and layout. */
+public final class ClusterEdits {
+    private ClusterEdits() {}
+
+    /** The text of a file with one more node. */
+    public static String withNode(String text, NodeConfig node, Path home) {
+        return text.stripTrailing() + "\n\n" + NodeTable.write(node, home);
+    }
+
+    /** The text of a file that places one more stream. */
+    public static String withStream(String text, String stream, String bus) {
+        return text.stripTrailing() + "\n" + StreamTable.write(new Placement(Map.of(stream, bus), Map.of()));
+    }
+
+    /** The text of a file without one node's table. */
+    public static String withoutNode(String text, String name) {
+        return Arrays.stream(text.split("(?m)^(?=[ \\t]*\\[)", -1))
+                .filter(table -> !Toml.parse(table).isArray("node")
+                        || !name.equals(requireNonNull(Toml.parse(table).getArray("node"))
+                                .getTable(0)
+                                .getString("name")))
+                .collect(Collectors.joining());
+    }
+
+    /** The text of a file with another generation. */
+    public static String withGeneration(String text, long generation) {
+        String line = "generation = " + generation;
+        Matcher old = Pattern.compile("(?m)^[ \\t]*[\"']?generation[\"']?[ \\t]*=[^#\\r\\n]*")
+                .matcher(text);
+        return old.find() ? old.replaceFirst(line) : line + "\n" + text.replace("\uFEFF", "");
+    }
+}
