@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConnection {
     private static final int MAX_REQUESTS = 1024;
 
+    /** Loops turn far more often than this, unless their process is starved, paused or still loading classes. */
+    private static final long LONGEST_TURN_NS = 50_000_000;
+
     private final Platform platform;
     private final Member node;
     private final Link link;
@@ -94,7 +97,10 @@ public final class NodeConnection {
             return;
         }
         for (Exchange<?> exchange : List.copyOf(exchanges.values())) {
-            if (nowNs - exchange.heardNs > exchange.timeout.toNanos()) {
+            // Time in which this client was not listening says nothing about the node.
+            exchange.silentNs += Math.min(nowNs - exchange.polledNs, LONGEST_TURN_NS);
+            exchange.polledNs = nowNs;
+            if (exchange.silentNs > exchange.timeout.toNanos()) {
                 exchange.fail("no answer in " + exchange.timeout.toMillis() + " ms");
             }
         }
@@ -148,7 +154,8 @@ public final class NodeConnection {
         final NodeMessage request;
         final Duration timeout;
         final BiConsumer<NodeMessage, Exchange<T>> handler;
-        long heardNs = platform.nanoTime();
+        long polledNs = platform.nanoTime();
+        long silentNs;
 
         Exchange(long number, NodeMessage request, Duration timeout, BiConsumer<NodeMessage, Exchange<T>> handler) {
             this.number = number;
@@ -170,7 +177,7 @@ public final class NodeConnection {
                 return;
             }
             handler.accept(message, this);
-            heardNs = platform.nanoTime();
+            silentNs = 0;
             if (result.isDone()) {
                 end();
             }

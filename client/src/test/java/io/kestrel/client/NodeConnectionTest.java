@@ -20,9 +20,9 @@ class NodeConnectionTest {
     void aSlowReadLastsAsLongAsBlocksKeepComing() {
         var read = connection.read("s", 2, 6, SECOND, block -> {});
 
-        connection.poll(group.advanceMs(900));
+        listenMs(900);
         group.node("a").say(new Messages(1, block(2, 2)));
-        connection.poll(group.advanceMs(900));
+        listenMs(900);
         group.node("a").say(new Messages(1, block(4, 2)));
 
         assertThat(read).isCompletedWithValue(block(0, 6).last());
@@ -44,7 +44,7 @@ class NodeConnectionTest {
         var status = connection.status(SECOND);
         assertThat(group.node("a").heard()).containsExactly(new NodeMessage.GetStatus());
 
-        connection.poll(group.advanceMs(1_001));
+        listenMs(1_010);
 
         assertThatThrownBy(() -> Waiting.forResult(status)).hasMessage("a at a:1: no answer in 1000 ms");
         assertThat(connection.isClosed()).isTrue();
@@ -59,5 +59,20 @@ class NodeConnectionTest {
 
         assertThatThrownBy(() -> Waiting.forResult(refused)).hasMessageEndingWith("needs an admin key");
         assertThatThrownBy(() -> Waiting.forResult(lost)).hasMessageEndingWith("connection reset");
+    }
+
+    @Test
+    void aClientThatStallsDoesNotBlameTheNode() {
+        var snapshot = connection.control(NodeMessage.TakeSnapshot::new, SECOND);
+        connection.poll(group.advanceMs(5_000));
+        group.node("a").say(new NodeMessage.Reply(1, block(0, 0).messages()));
+
+        assertThat(snapshot).isCompleted();
+    }
+
+    private void listenMs(int millis) {
+        for (int waited = 0; waited < millis; waited += 10) {
+            connection.poll(group.advanceMs(10));
+        }
     }
 }

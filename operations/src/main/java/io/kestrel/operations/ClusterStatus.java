@@ -89,6 +89,16 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams) {
         return group(group).stream().filter(NodeState::leads).max(Comparator.comparingLong(NodeState::term));
     }
 
+    /** Why there is no {@link #leader}. Silence does not show that there is none, unless a majority knows of none. */
+    public String whyLeaderless(String group) {
+        List<NodeState> members = group(group);
+        long withoutLeader = members.stream()
+                .filter(node -> node.role().equals("down")
+                        || (node.replica() != null && node.replica().leader().isEmpty()))
+                .count();
+        return 2 * withoutLeader > members.size() ? group + " has no leader" : "no leader of " + group + " answered";
+    }
+
     public Optional<StreamState> stream(String name) {
         return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
     }

@@ -41,7 +41,7 @@ public final class Maintenance {
         }
         return Await.value(
                         HANDOVER, () -> unlessRefused(cluster.status(), group).leader(group))
-                .orElseThrow(() -> new KestrelException(group + " has no leader; see kestrel status"));
+                .orElseThrow(() -> new KestrelException("no leader of " + group + " answered; see kestrel status"));
     }
 
     /** No leader will ever be seen through a key that most members refuse. */

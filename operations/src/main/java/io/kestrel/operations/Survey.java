@@ -132,7 +132,7 @@ final class Survey {
                 Math.max(trimmedId, output.consumedId()),
                 trimmedId,
                 output.heldBytes(),
-                led ? output.stuck() : group + " has no leader",
+                led ? output.stuck() : nodes.whyLeaderless(group),
                 consumers);
     }
 

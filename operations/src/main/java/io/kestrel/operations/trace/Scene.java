@@ -65,7 +65,7 @@ record Scene(Cluster cluster, ClusterStatus status) {
 
     /** What is wrong with a group, as the end of a sentence. */
     String troubleOf(String group) {
-        return because(status.leader(group).map(NodeState::note).orElse(group + " has no leader"));
+        return because(status.leader(group).map(NodeState::note).orElse(status.whyLeaderless(group)));
     }
 
     static String because(String cause) {
