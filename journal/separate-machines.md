@@ -40,8 +40,8 @@ fault. After a power loss every JVM started cold and replayed its log on a fract
 from being elected to leading. With 3 replicas, the second single power loss stopped output, probably because the first
 machine had not yet been readmitted. Its logs were on the disk that lost power, so that could not be confirmed.
 
-**A cut between two groups' leaders stops their stream for as long as it lasts.** Each leader still has its majority, so
-neither group elects another, and a stream goes only from leader to leader. Nothing is lost, `status` names the stuck
-stream, and `docs/operations.md` says to hand over. It is not repaired automatically. A leader would have to learn from
-the other group's followers that there is a leader which it cannot reach; handing over blindly would disturb a healthy
-group whenever some other group is dead.
+**A cut between two groups' leaders stopped their stream for as long as it lasted.** Each leader still has its majority, so
+neither group elects another, and a stream goes only from leader to leader. Nothing is lost, and `status` names the stuck
+stream.
+Handing over blindly would disturb a healthy group whenever some other group is dead. So `node/Detour` now asks the
+leader's own followers, whose standby links show whether they hear the other leader, and hands over only to one that does.

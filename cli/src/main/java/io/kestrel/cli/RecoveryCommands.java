@@ -157,16 +157,18 @@ final class RecoveryCommands {
 
         @Option(
                 names = "--accept-data-loss",
-                required = true,
-                description = "Confirms that the missing members will not return.")
+                description =
+                        "Confirms that the missing members will not return. Without it, only says what would be lost.")
         private boolean accepted;
 
         @Override
         void run(Cluster cluster) throws IOException {
+            Survivor survivor = new Survivor(cluster, name, System.out::println);
             if (!accepted) {
-                throw new IllegalArgumentException("forcing an admission needs --accept-data-loss");
+                survivor.examine();
+                throw new IllegalArgumentException("nothing was changed; to go on, add --accept-data-loss");
             }
-            new Survivor(cluster, name, System.out::println).admit();
+            survivor.admit();
         }
     }
 }

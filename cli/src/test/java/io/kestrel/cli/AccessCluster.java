@@ -55,12 +55,12 @@ final class AccessCluster implements AutoCloseable {
     }
 
     Trader trader(int account) {
+        return trader(account, TraderOptions.DEFAULT, new TraderListener() {});
+    }
+
+    Trader trader(int account, TraderOptions options, TraderListener listener) {
         return Trader.connect(
-                gateways(),
-                cluster.tradeKey(account),
-                cluster.secrets().clientTls(),
-                TraderOptions.DEFAULT,
-                new TraderListener() {});
+                gateways(), cluster.tradeKey(account), cluster.secrets().clientTls(), options, listener);
     }
 
     /** Has an account send orders that trade with nothing, and waits for their answers. */

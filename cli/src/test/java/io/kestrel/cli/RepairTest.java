@@ -3,6 +3,10 @@ package io.kestrel.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.ReportCursor;
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.lab.bench.Scene;
 import io.kestrel.lab.bench.ScratchCluster;
@@ -15,12 +19,16 @@ import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.operations.recovery.Survivor;
+import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -107,6 +115,78 @@ class RepairTest {
             local.ok("force-admission --accept-data-loss matching-1-c");
             local.ok(load);
             local.ok("verify");
+        }
+    }
+
+    @Test
+    void aSurvivorThatMissedOnlyRefusalsAndADepositSaysSoAndReusesNoReportNumber() throws IOException {
+        try (AccessCluster venue = new AccessCluster(dir)) {
+            TestCluster local = venue.processes;
+            assertThat(Await.until(TestCluster.PATIENCE, () -> holdsAllCommitted(venue.cluster, "oms-1", "oms-1-a")))
+                    .isTrue();
+            local.ok("stop oms-1-a");
+            venue.cluster
+                    .venue()
+                    .holderOf(1)
+                    .change(new OmsChange.Transfer("lost", List.of(new OmsChange.Movement(1, 0, 5))));
+            ReportCursor told;
+            try (Trader trader = venue.trader(1)) {
+                assertThat(trader.buy(99, 1, 1, TimeInForce.GTC).join().outcome())
+                        .isEqualTo(Outcome.UNKNOWN_INSTRUMENT);
+                told = trader.cursor();
+            }
+            erase(local.process("oms-1-b"));
+            erase(local.process("oms-1-c"));
+            startAndAwait(local, "oms-1-a", "oms-1-b", "oms-1-c");
+
+            Run look = local.run("force-admission oms-1-a");
+            look.failedWith(2, "nothing was changed");
+            assertThat(look.out()).contains("WILL BE LOST: reports-1: IDs 1 to ", "CANNOT BE KNOWN");
+            local.ok("force-admission --accept-data-loss oms-1-a");
+            local.ok("up");
+
+            // Another program of the same account would use up the number that the first was told, and the next.
+            try (Trader other = venue.trader(1)) {
+                for (int i = 0; i < 2; i++) {
+                    assertThat(other.buy(1, 1, 1, TimeInForce.GTC).join().isAccepted())
+                            .isTrue();
+                }
+            }
+            var lostAfter = new CompletableFuture<Long>();
+            TraderListener listener = new TraderListener() {
+                @Override
+                public void onReportsLost(long afterReport) {
+                    lostAfter.complete(afterReport);
+                }
+            };
+            try (Trader resumed = venue.trader(1, TraderOptions.DEFAULT.withResumeAfter(told), listener)) {
+                assertThat(lostAfter).succeedsWithin(TestCluster.PATIENCE).isEqualTo(told.lastReport());
+                assertThat(resumed.openOrders().join()).hasSize(2);
+            }
+            local.ok("handover oms-1");
+            assertThat(local.ok("history"))
+                    .filteredOn(line -> line.contains("force-admission"))
+                    .hasSize(1);
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void aMajorityIsNotForcedPastAMemberWithALongerLog() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 5");
+                Cluster cluster = local.open()) {
+            List<String> behind = List.of("oms-1-a", "oms-1-b");
+            behind.forEach(name -> local.ok("stop " + name));
+            local.ok("halt");
+            local.ok("stop oms-1-c");
+            local.ok("stop oms-1-d");
+            erase(cluster.process("oms-1-e"));
+            SharedScratchpad.delete(cluster.config().id(), "oms-1-c");
+            startAndAwait(local, "oms-1-a", "oms-1-b", "oms-1-c", "oms-1-e");
+
+            local.run("force-admission --accept-data-loss oms-1-e").failedWith(1, "Force oms-1-c first");
+            local.ok("force-admission --accept-data-loss oms-1-c");
+            assertThat(local.leaderOf("oms-1")).isEqualTo("oms-1-c");
         }
     }
 

@@ -47,7 +47,19 @@ public final class Gateway {
 
     public NodeStatus status() {
         return new NodeStatus(
-                name, "serving", 0, "", sessions.trouble(), List.of(), 0, 0, 0, 0, 0, List.of(), List.of());
+                name,
+                "serving",
+                0,
+                "",
+                sessions.trouble(),
+                List.of(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                sessions.reportsSeen());
     }
 
     private final class Door implements Link.Listener {

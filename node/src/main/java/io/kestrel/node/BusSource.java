@@ -78,6 +78,11 @@ final class BusSource implements Source, Caller.Answer {
     }
 
     @Override
+    public boolean isInSight() {
+        return subscription.hasLeader();
+    }
+
+    @Override
     public void release() {
         subscription.release();
     }

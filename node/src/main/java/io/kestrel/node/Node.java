@@ -46,6 +46,7 @@ public final class Node implements Link.Listener {
     private final Valve valve;
     private final Requests requests;
     private final Feeds feeds;
+    private final Detour detour;
     private final Upkeep upkeep;
     private final Repairer repairer;
     /** Gateways read reports from followers. */
@@ -80,7 +81,8 @@ public final class Node implements Link.Listener {
         valve = new Valve(parts, routes);
         requests = new Requests(parts, routes, valve);
         feeds = new Feeds(parts);
-        upkeep = new Upkeep(parts, valve, disk);
+        detour = new Detour(parts, routes, key);
+        upkeep = new Upkeep(parts, valve, detour, disk);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, this);
         platform.add(this::run);
@@ -152,6 +154,7 @@ public final class Node implements Link.Listener {
         noticeLeadership();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs);
+        detour.poll(nowNs);
         if (announced.leading()) {
             valve.poll(nowNs);
             requests.poll(nowNs);
@@ -182,6 +185,9 @@ public final class Node implements Link.Listener {
                 sessions.values().stream()
                         .filter(session -> session.submitting)
                         .forEach(session -> session.link.close());
+            }
+            if (replica.isLeading()) {
+                upkeep.onLeadWon();
             }
             ClusterConfig config = parts.config();
             routes.lead(replica.isLeading() ? new Epoch(config.id(), config.generation(), replica.term()) : null);

@@ -73,6 +73,10 @@ final class Route {
         return pressure;
     }
 
+    boolean isInSight() {
+        return publishers.stream().allMatch(Publisher::isInSight);
+    }
+
     Pressure receiverPressure() {
         return publishers.stream().map(Publisher::pressure).reduce(Pressure.NONE, Pressure::worse);
     }

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The map of the exchange: where each of this group's streams goes, and what it reads from the bus. */
@@ -163,6 +164,16 @@ final class Routes {
 
     List<NodeStatus.Output> outputs() {
         return routes.values().stream().map(Route::status).toList();
+    }
+
+    /** The streams whose other end has no leader that this node hears. */
+    List<String> outOfSight() {
+        return Stream.concat(
+                        routes.values().stream()
+                                .filter(route -> !route.isInSight())
+                                .map(route -> route.buffer.name()),
+                        intakes.stream().filter(intake -> !intake.isInSight()).map(Intake::stream))
+                .toList();
     }
 
     /** Why a stream cannot be read from the bus, or empty. */

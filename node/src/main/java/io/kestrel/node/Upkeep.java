@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rules;
@@ -20,10 +21,12 @@ final class Upkeep {
 
     private final Parts parts;
     private final Valve valve;
+    private final Detour detour;
     private final Disk disk;
     private final SnapshotDownloads downloads;
 
-    Upkeep(Parts parts, Valve valve, Disk disk) {
+    Upkeep(Parts parts, Valve valve, Detour detour, Disk disk) {
+        this.detour = detour;
         this.parts = parts;
         this.valve = valve;
         this.disk = disk;
@@ -35,6 +38,8 @@ final class Upkeep {
         String refusal = "";
         if (request instanceof NodeMessage.GetRules) {
             reply.accept(Rules.CODEC.encode(parts.host().machine().rules()));
+        } else if (request instanceof NodeMessage.GetBlindSpots) {
+            reply.accept(Detour.Blind.CODEC.encode(detour.blind()));
         } else if (session.scope() != Scope.ADMIN) {
             refusal = "this needs an admin key";
         } else if (request instanceof NodeMessage.ReadSnapshot read) {
@@ -50,6 +55,14 @@ final class Upkeep {
         }
         if (!refusal.isEmpty()) {
             session.send(new NodeMessage.Rejected(request.call(), refusal));
+        }
+    }
+
+    /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
+    void onLeadWon() {
+        long era = Eras.of(parts.replica().term());
+        if (era > 0) {
+            parts.proposer().propose(new LogCommand.StartEra(era), applied -> {});
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Generations;
 import io.kestrel.state.Fields;
 import io.kestrel.state.IntArray;
@@ -45,7 +46,8 @@ final class Accounts {
     static final int ORDER_LIMIT = 6;
     static final int RATE_SECOND = 7;
     static final int RATE_COUNT = 8;
-    private static final int DETAIL_FIELDS = 9;
+    private static final int LAST_SURE_REPORT = 9;
+    private static final int DETAIL_FIELDS = 10;
 
     private static final int RANGE_WORDS = 3;
 
@@ -54,8 +56,10 @@ final class Accounts {
     static final int OWN_LIMITS = 2;
 
     static final int CANCEL_ON_DISCONNECT = 4;
-    /** Nobody has logged in since a restore, so the stored login may not be the latest. */
+    /** Nobody has logged in since a restore or a forced admission, so the stored login may not be the latest. */
     static final int RESTORED = 8;
+    /** Nobody has logged in since a forced admission, so reports after the last sure one may have been given twice. */
+    private static final int IN_DOUBT = 16;
 
     private final IntArray slots;
     private final Pool hot;
@@ -80,7 +84,28 @@ final class Accounts {
         for (int slot = 1; slot <= lastSlot(); slot++) {
             set(slot, LAST_REPORT, reportsStart.get(0));
             setFlag(slot, RESTORED, true);
+            setFlag(slot, IN_DOUBT, false);
         }
+    }
+
+    /** A forced admission may have lost reports that traders hold. Each account's next login shows whether its trader does. */
+    void startEra(long era) {
+        reportsStart.set(0, Eras.leap(reportsStart.get(0), era));
+        for (int slot = 1; slot <= lastSlot(); slot++) {
+            if (!has(slot, IN_DOUBT)) {
+                setDetail(slot, LAST_SURE_REPORT, get(slot, LAST_REPORT));
+            }
+            setFlag(slot, IN_DOUBT, true);
+            setFlag(slot, RESTORED, true);
+        }
+    }
+
+    /** If a trader may hold reports that were lost, the numbers leap, so that whoever resumes from before is told of it. */
+    void settleDoubt(int slot, long heldReport) {
+        if (has(slot, IN_DOUBT) && heldReport > detail(slot, LAST_SURE_REPORT)) {
+            set(slot, LAST_REPORT, reportsStart.get(0));
+        }
+        setFlag(slot, IN_DOUBT, false);
     }
 
     List<AccountRange> ranges() {

@@ -64,6 +64,16 @@ final class Administration {
         return error.isEmpty() ? new OmsReply.Done(false) : new OmsReply.Failed(error);
     }
 
+    void onForcedAdmission(long timeMs) {
+
+        state.auditTrail.add(new AuditEntry(
+                state.auditTrail.size() + 1L,
+                timeMs,
+                new Identity(Scope.NODE, "force-admission", 1),
+                "went on from a forced member: changes made after the entry before this one may have been lost",
+                ""));
+    }
+
     private void apply(OmsChange change) {
         if (change instanceof Transfer transfer) {
             treasury.transfer(transfer);

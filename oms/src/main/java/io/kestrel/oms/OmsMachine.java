@@ -176,6 +176,15 @@ public final class OmsMachine implements Machine {
     }
 
     @Override
+    public void startEra(long era, long timeMs) {
+        if (era > state.venue.get(Venue.ERA)) {
+            state.venue.set(Venue.ERA, era);
+            state.accounts.startEra(era);
+            administration.onForcedAdmission(timeMs);
+        }
+    }
+
+    @Override
     public long digest() {
         return state.memory.digest();
     }

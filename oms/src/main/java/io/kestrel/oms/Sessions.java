@@ -54,6 +54,7 @@ final class Sessions {
         if (!isLive(slot, login.token)) {
             start(slot, login);
         }
+        accounts.settleDoubt(slot, login.lastReport);
         reporter.loggedIn(slot);
     }
 

@@ -19,7 +19,8 @@ final class Venue {
     static final int ORDER_LIMIT = 3;
     static final int SKIPPED_ITEMS = 4;
     static final int STRAY_RESULTS = 5;
-    private static final int FIELDS = 6;
+    static final int ERA = 6;
+    private static final int FIELDS = 7;
 
     private static final TradingState[] STATES = TradingState.values();
     private static final Pressure[] PRESSURES = Pressure.values();

@@ -18,6 +18,11 @@ public final class Generations {
         return (generation - 1) * SPAN;
     }
 
+    /** The start of the range that a number is in. */
+    static long startOf(long number) {
+        return number - number % SPAN;
+    }
+
     public static boolean isStart(long number) {
         return number > 0 && number % SPAN == 0;
     }

@@ -184,6 +184,10 @@ public sealed interface NodeMessage {
     @Tag(74)
     record GetRules(long call) implements Upkeep {}
 
+    /** A leader asks a member of its own group which streams' other ends it cannot reach. */
+    @Tag(79)
+    record GetBlindSpots(long call) implements Upkeep {}
+
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {
         NOT_LEADER,

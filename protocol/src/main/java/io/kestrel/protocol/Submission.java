@@ -20,6 +20,9 @@ public final class Submission {
     /** The login may fence another client. */
     public static final int TAKE_OVER = 2;
 
+    /** In place of a last report: nothing is known of what the account's trader holds. */
+    public static final long NOT_RESUMING = Long.MAX_VALUE;
+
     /** What an item is. */
     public enum Kind {
         REQUEST,
@@ -42,6 +45,7 @@ public final class Submission {
     public int keySerial;
     public long gateway;
     public int options;
+    public long lastReport;
 
     /** A request of a session, which is at least 1. It does nothing unless that is the account's live session. */
     public static void request(Writer batch, long session, Request request) {
@@ -59,12 +63,19 @@ public final class Submission {
      * @param options any of {@link #CANCEL_ON_DISCONNECT} and {@link #TAKE_OVER}
      */
     public static void login(Writer batch, int account, long token, int keySerial, long gateway, int options) {
+        login(batch, account, token, keySerial, gateway, options, NOT_RESUMING);
+    }
+
+    /** The same, from a client that holds the account's reports through {@code lastReport}. */
+    public static void login(
+            Writer batch, int account, long token, int keySerial, long gateway, int options, long lastReport) {
         begin(batch, Kind.LOGIN)
                 .varint(account)
                 .varint(token)
                 .varint(keySerial)
                 .varint(gateway)
-                .u8(options);
+                .u8(options)
+                .varint(lastReport);
         batch.endMessage();
     }
 
@@ -112,6 +123,7 @@ public final class Submission {
                 keySerial = in.count();
                 gateway = in.varint();
                 options = in.u8();
+                lastReport = in.varint();
             }
             case DISCONNECT -> {
                 account = in.count();

@@ -6,6 +6,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -453,10 +454,7 @@ public final class Replica {
         }
         platform.log("admitted by force, with entries through " + log.lastIndex());
         if (!hasLeader()) {
-            // The lost members may have fenced receivers in terms that this node never saw. Elections are far rarer
-            // than
-            // seconds, so the clock is above them all. If it is wrong, receivers refuse by term and nothing is harmed.
-            observe(Math.max(term() + 1, platform.epochMillis() / 1000));
+            observe(Eras.nextAfter(term(), platform.epochMillis()));
         }
         forced = true;
         store.admit(name());

@@ -51,6 +51,11 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
     }
 
     @Override
+    public boolean isInSight() {
+        return link.hasLeader();
+    }
+
+    @Override
     public long timeoutNs() {
         return timeoutNs;
     }

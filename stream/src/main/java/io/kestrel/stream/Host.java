@@ -79,6 +79,8 @@ public final class Host implements StateMachine {
             trim(trim);
         } else if (command instanceof LogCommand.Call call) {
             reply = machine.onCommand(call.body(), timeMs);
+        } else if (command instanceof LogCommand.StartEra start) {
+            machine.startEra(start.era(), timeMs);
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
         } else if (command instanceof LogCommand.Skip skip

@@ -42,6 +42,14 @@ public final class Intake {
         restart(0);
     }
 
+    public String stream() {
+        return stream;
+    }
+
+    public boolean isInSight() {
+        return source.isInSight();
+    }
+
     /** Why the stream cannot be read, or empty. */
     public String stuck() {
         return trouble;

@@ -45,6 +45,10 @@ public sealed interface LogCommand {
     @Tag(16)
     record Skip(Identity by, String stream, Position to) implements LogCommand {}
 
+    /** An admission has been forced. Every leader of the era says so. */
+    @Tag(29)
+    record StartEra(long era) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

@@ -76,6 +76,9 @@ public interface Machine {
     /** The state has come from a backup. Numbers that it may have given out since must move beyond that generation. */
     default void startGeneration(long generation) {}
 
+    /** If the era is new, entries before this one may have been lost to a forced admission. */
+    default void startEra(long era, long timeMs) {}
+
     /** A cheap checksum of the state, equal on replicas that have applied the same input, restored or not. */
     long digest();
 

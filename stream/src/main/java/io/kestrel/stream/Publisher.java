@@ -78,6 +78,10 @@ public final class Publisher {
         return pressure;
     }
 
+    public boolean isInSight() {
+        return receiver.isInSight();
+    }
+
     /** Whether the receiver has answered a fence, and its tail has been checked. */
     public boolean isFlowing() {
         return attempt != null && attempt.checked;

@@ -23,6 +23,11 @@ public interface Receiver {
     /** How long a fence or an append may go unanswered before the publisher fences again. */
     long timeoutNs();
 
+    /** Whether this node hears the receiver's leader. Followers know too, from their standby links. */
+    default boolean isInSight() {
+        return true;
+    }
+
     /** The named consumers as last seen, if the receiver keeps track of them. Only for status. */
     default List<BusCall.Cursor> consumers() {
         return List.of();

@@ -20,6 +20,11 @@ public interface Source {
 
     void poll(long nowNs);
 
+    /** See {@link Receiver#isInSight}. */
+    default boolean isInSight() {
+        return true;
+    }
+
     /** Takes what a source reads. */
     interface Sink {
         /** The block follows the last one, and is valid only during the call. */

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.session;
 
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.TraderMessage;
 
 /**
@@ -82,7 +83,8 @@ final class Delivery {
         if (number <= sentReport) {
             return true;
         }
-        if (number > sentReport + 1) {
+        // Before a leap, the same numbers may stand for other reports than the trader has had.
+        if (number > sentReport + 1 || Eras.hasLeapt(sentReport, latestReport)) {
             onNotFound();
             return false;
         }

@@ -48,9 +48,9 @@ final class OmsGroup {
         this.leasedNs = ledNs;
     }
 
-    void logIn(int account, long token, int keySerial, int options) {
+    void logIn(int account, long token, int keySerial, int options, long lastReport) {
         leaseHolders += (options & Submission.CANCEL_ON_DISCONNECT) != 0 ? 1 : 0;
-        Submission.login(submitter.control(), account, token, keySerial, leaseId, options);
+        Submission.login(submitter.control(), account, token, keySerial, leaseId, options, lastReport);
     }
 
     void logOut(int account, long token, int options) {
@@ -86,7 +86,7 @@ final class OmsGroup {
             ledNs = nowNs;
         } else if (nowNs - ledNs > LEADERLESS_NS) {
             ledNs = nowNs;
-            feed.closeAll("this gateway sees no leader of " + name);
+            feed.abandon("this gateway sees no leader of " + name);
         }
         if (leaseHolders > 0 && nowNs - leasedNs >= LEASE_RENEWAL_NS && submitter.hasRoomForControl()) {
             leasedNs = nowNs;

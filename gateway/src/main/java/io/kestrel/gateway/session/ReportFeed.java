@@ -75,8 +75,17 @@ final class ReportFeed implements Reading.Sink {
         }
     }
 
-    void closeAll(String cause) {
+    private void closeAll(String cause) {
         all().forEach(session -> session.close(CloseCause.UNAVAILABLE, cause));
+    }
+
+    /** The next session finds the stream's end afresh: a member that is forced may hold less than has been read here. */
+    void abandon(String cause) {
+        if (state == State.FOLLOWING) {
+            state = State.IDLE;
+            reading.stop();
+        }
+        closeAll(cause);
     }
 
     void poll(long nowNs) {

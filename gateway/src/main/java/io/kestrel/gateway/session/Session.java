@@ -200,7 +200,13 @@ public final class Session {
     void logIn() {
         if (!closed) {
             loginSent = true;
-            requireNonNull(group).logIn(account, logon.token(), identity.serial(), options);
+            requireNonNull(group)
+                    .logIn(
+                            account,
+                            logon.token(),
+                            identity.serial(),
+                            options,
+                            logon.resume() ? logon.lastReport() : Submission.NOT_RESUMING);
         }
     }
 

@@ -5,12 +5,17 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The trading sessions of one loop, whatever their wire format, and its links to order management. */
 public final class Sessions {
@@ -62,6 +67,14 @@ public final class Sessions {
     /** How many times the reports streams have been searched for missed reports. */
     public long scans() {
         return groups.stream().mapToLong(group -> group.catchUp.started()).sum();
+    }
+
+    /** How far this loop has read each reports stream, without checksums. It can show what a forced survivor lacks. */
+    public List<NodeStatus.Input> reportsSeen() {
+        return IntStream.range(0, groups.size())
+                .mapToObj(i -> new NodeStatus.Input(
+                        Streams.reports(i + 1), new Position(groups.get(i).feed.lastId(), 0), new Epoch("", 0, 0), 0))
+                .toList();
     }
 
     /** Which groups cannot be reached, and why. Empty if all is well. */

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Admits a member of a group that has lost its majority, unless the rest of the cluster shows that it lacks entries. */
 public final class Survivor {
@@ -46,6 +48,13 @@ public final class Survivor {
     }
 
     public void admit() throws IOException {
+        examine();
+        cluster.replica(name).control(NodeMessage.ForceAdmission::new, CALL);
+        report.accept(name + " is admitted");
+    }
+
+    /** Says what the member is seen to lack and what cannot be known, and throws if it may not be admitted. Changes nothing. */
+    public void examine() throws IOException {
         NodeClient node = cluster.replica(name);
         ClusterStatus status = cluster.status(Duration.ofSeconds(5));
         if (status.leader(group).isPresent()) {
@@ -56,14 +65,55 @@ public final class Survivor {
             report.accept(
                     "Senders will refill the bus. If it is behind a trim point, or has lost consumers, run repair-bus.");
         } else {
+            requireNoBetterMember(status, node.status(CALL));
             askOthers(status);
-            requireNothingMissing();
+            Positions own = requireNothingMissing();
+            if (Streams.kind(group).equals("oms")) {
+                describeUnseenLoss(status, own);
+            }
         }
-        node.control(NodeMessage.ForceAdmission::new, CALL);
-        report.accept(name + " is admitted");
     }
 
-    private void requireNothingMissing() {
+    /** A majority that is admitted elects among itself, and would overwrite a longer log outside it. */
+    private void requireNoBetterMember(ClusterStatus status, NodeStatus own) {
+        Map<Boolean, List<NodeStatus>> byVote = status.group(group).stream()
+                .flatMap(member -> Stream.ofNullable(member.replica()))
+                .filter(member -> !member.name().equals(name))
+                .collect(Collectors.partitioningBy(member -> !member.role().equals("recovering")));
+        List<NodeStatus> voters = requireNonNull(byVote.get(true));
+        long heldIndex = voters.stream().mapToLong(NodeStatus::lastIndex).reduce(own.lastIndex(), Math::max);
+        for (NodeStatus other : requireNonNull(byVote.get(false))) {
+            if (other.lastIndex() > heldIndex
+                    && 2 * (voters.size() + 1) > own.members().size()) {
+                throw new KestrelException(other.name() + " holds entries through " + other.lastIndex()
+                        + ", and the majority that " + name + " would complete only through " + heldIndex + ". Force "
+                        + other.name() + " first; if that is refused, stop it.");
+            }
+        }
+    }
+
+    /** Transfers, logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
+    private void describeUnseenLoss(ClusterStatus status, Positions own) {
+        String reports = Streams.reports(Streams.source(group));
+        long heldId = own.output(reports).last().id();
+        for (NodeState gateway : status.group(NodeConfig.GATEWAY)) {
+            long seenId = gateway.role().equals("serving")
+                    ? Positions.of(cluster.node(gateway.name()).status(CALL))
+                            .received(reports)
+                            .id()
+                    : 0;
+            if (seenId > heldId) {
+                report.accept("WILL BE LOST: " + reports + ": " + Wiring.range(heldId, seenId)
+                        + ", logons or refusals that " + gateway.name() + " has seen. Another member may hold them.");
+            }
+        }
+        report.accept(
+                "CANNOT BE KNOWN: whether " + name
+                        + " has the last deposits, withdrawals, halts, limits, revocations, logons, refusals and FIX sequence numbers, which no other group sees. Afterwards compare \"kestrel history\" with your own records and repeat what is missing; a transfer is safe to repeat under its ID. A trader that holds lost reports will be told so.");
+    }
+
+    /** Returns where its log leads. */
+    private Positions requireNothingMissing() {
         List<NodeStatus.Input> tails = others.values().stream()
                 .flatMap(other -> other.inputs().stream())
                 .filter(input -> wiring.outputsOf(group).contains(input.name()))
@@ -98,6 +148,7 @@ public final class Survivor {
                     + group + ", or restore the cluster from a backup.");
         }
         report.accept(name + " holds all that " + String.join(", ", others.keySet()) + " have had from " + group);
+        return own.positions();
     }
 
     private void askOthers(ClusterStatus status) {
