@@ -1,4 +1,7 @@
 package io.kestrel.cli;
+import io.kestrel.lab.book.BareTrial;
+import io.kestrel.lab.book.Expected;
+import java.util.function.ToLongFunction;
 
 import io.kestrel.lab.book.BookCase;
 import io.kestrel.lab.book.BookPass;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "bench-book", description = "Time the order books alone, on one thread.", showDefaultValues = true)
 final class BenchBookCommand implements Callable<Integer> {
-    private static final int MAX_REQUESTS = 100_000_000;
+    private static final int MAX_REQUESTS = 100_000_000; private static final int MAX_BLOCK = 100_000;
 
     @Option(names = "--case", description = "The generated flow: ${COMPLETION-CANDIDATES}.")
     BookCase flow = BookCase.STEADY;
@@ -43,8 +46,21 @@ final class BenchBookCommand implements Callable<Integer> {
     @Option(names = "--watched", paramLabel = "N", description = "Write market data for instruments 1 to N.")
     int watched;
 
-    @Spec
-    CommandSpec spec;
+    @Option(names = "--block", paramLabel = "N", description = "Requests in a block.")
+    int block = 256;
+
+    @Option(names = "--cold", description = "Empty the core's caches before each timed block.")
+    boolean cold;
+
+    @Option(names = "--bare", description = "Leave out decoding and encoding. Not with --cold, --snapshot or --watched.")
+    boolean bare;
+
+    @Option(names = "--check", description = "Compare the results with the reference matcher's, which is slow.")
+    boolean check;
+
+    private @Nullable Expected expected;
+
+    @Spec CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
@@ -52,11 +68,22 @@ final class BenchBookCommand implements Callable<Integer> {
         requireRange("--requests", requests, 1, MAX_REQUESTS);
         requireRange("--repeats", repeats, 1, 1000);
         requireRange("--watched", watched, 0, Instrument.MAX_ID);
-        BookTrial trial = tape == null ? flow.trial(resting, requests) : BookTrial.of(TapeFile.read(tape), resting);
-        pass("warm-up", trial);
+        requireRange("--block", block, 1, MAX_BLOCK);
+        if (bare && (cold || snapshot || watched > 0)) {
+            throw new IllegalArgumentException("--bare does not go with --cold, --snapshot or --watched");
+        }
+        if (check && snapshot) {
+            throw new IllegalArgumentException("--check does not go with --snapshot, which stops when its image is whole");
+        }
+        BookTrial trial = tape == null ? flow.trial(resting, requests, block) : BookTrial.of(TapeFile.read(tape), resting, block);
+        expected = check ? Expected.of(trial) : null;
+        BareTrial decoded = bare ? new BareTrial(trial) : null;
         double[] rates = new double[repeats];
-        for (int at = 0; at < repeats; at++) {
-            rates[at] = pass("pass " + (at + 1), trial);
+        for (int at = 0; at <= repeats; at++) {
+            // Frees the last pass's books, which are outside the heap.
+            System.gc();
+            String name = at == 0 ? "warm-up" : "pass " + at;
+            rates[Math.max(0, at - 1)] = decoded == null ? pass(name, trial) : barePass(name, decoded);
         }
         Arrays.sort(rates);
         print(String.format(
@@ -68,24 +95,35 @@ final class BenchBookCommand implements Callable<Integer> {
         return 0;
     }
 
+    private double barePass(String name, BareTrial trial) {
+        BareTrial.Pass pass = trial.play();
+        print(String.format(Locale.ROOT, "%s: %.2f M requests/s, %d results, resting %d, bytes/order %.1f", name, pass.millionsPerSecond(), pass.results(), pass.after().orders(), pass.after().bytesPerOrder()));
+        requireExpected(pass.checksum(), Expected::bareChecksum);
+        return pass.millionsPerSecond();
+    }
+
+    private void requireExpected(long checksum, ToLongFunction<Expected> wanted) {
+        if (expected != null && checksum != wanted.applyAsLong(expected)) {
+            throw new IllegalStateException("the results differ from the reference matcher's");
+        }
+    }
+
     private double pass(String name, BookTrial trial) throws IOException {
-        // Frees the last pass's books, which are outside the heap.
-        System.gc();
         BookPass pass = new BookPass();
         BookPass.Timing loading = pass.play(trial.setup());
-        pass.watch(watched);
+        pass.watch(watched); if (cold) { pass.runCold(); }
         BookPass.Size before = pass.size();
         BookPass.Timing timing = snapshot ? playThroughSnapshot(pass, trial) : pass.play(trial.timed());
         BookPass.Size after = pass.size();
         print(String.format(
                 Locale.ROOT,
-                "%s: %.2f M requests/s, %.1f ms in all, worst block %.2f ms (%.2f while loading), %d results (checksum %08x),"
+                "%s: %.2f M requests/s, %.1f ms in all, worst step %.2f ms (%.2f while loading), %d results (checksum %08x),"
                         + " resting %d -> %d, bytes/order %.1f -> %.1f, heap bytes/request %.1f",
                 name,
                 timing.millionsPerSecond(),
                 timing.totalNs() / 1e6,
-                timing.worstBlockNs() / 1e6,
-                loading.worstBlockNs() / 1e6,
+                timing.worstStepNs() / 1e6,
+                loading.worstStepNs() / 1e6,
                 timing.results(),
                 pass.checksum(),
                 before.orders(),
@@ -93,8 +131,8 @@ final class BenchBookCommand implements Callable<Integer> {
                 before.bytesPerOrder(),
                 after.bytesPerOrder(),
                 (double) timing.heapBytes() / timing.requests()));
-        if (watched > 0) {
-            print(String.format(Locale.ROOT, "levels of instrument 1: worst page %.2f ms", pass.worstPageNs() / 1e6));
+        requireExpected(pass.checksum(), Expected::checksum);
+if (watched > 0) { print(String.format(Locale.ROOT, "levels of instrument 1: worst page %.2f ms", pass.worstPageNs() / 1e6));
         }
         return timing.millionsPerSecond();
     }

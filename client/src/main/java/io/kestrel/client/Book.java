@@ -67,7 +67,7 @@ public final class Book {
         BookCall.GetLevels asked = requireNonNull(next);
         ArrayDeque<Held> changes = requireNonNull(held);
         held = null;
-        if (page.streamId() < forgottenId) {
+        if (page.streamId() < forgottenId || (page.more() && page.levels().isEmpty())) {
             return;
         }
         List<BookCall.Level> levels = page.levels();

@@ -16,7 +16,7 @@ final class Addresser {
     private final LongArray lastResults;
 
     private final LongArray lastSequences;
-    /** A byte for each account that has had a resting order: its group, less one. */
+    /** A byte for each account that has been heard from: its group, less one. */
     private final LongArray accountGroups;
     /** Until a second group is heard from, results name none, and cost no more than with one. */
     private final LongArray naming;
@@ -49,8 +49,10 @@ final class Addresser {
         }
     }
 
-    void onResting(int account) {
-        if (named && groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
+    /** Any of these may become a maker. */
+void noteAccounts(Batch batch) { for (int at = 0; named && at < batch.size; at++) { note(batch.items[at].account); } }
+
+private void note(int account) { if (groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
             long change = (long) group - groupOf(account);
             accountGroups.grow(account / ACCOUNTS_PER_WORD + 1);
             accountGroups.add(account / ACCOUNTS_PER_WORD, change << shiftOf(account));

@@ -1,4 +1,9 @@
 package io.kestrel.matching;
+import io.kestrel.state.Slab;
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putInt;
+import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -10,24 +15,26 @@ import java.util.Arrays;
  * Each instrument's book, made when it is first named. A book has two sides, each known by one number. On a side,
  * prices become keys: negative numbers that are lower for a better price, so buys and sells share all their code.
  */
-final class Books {
+final class Books extends Slab {
     /** Above every key. */
     static final long NO_KEY = 0;
 
     private static final int SMALL_INSTRUMENTS = 1 << 17;
+    private static final int SIDE_BYTES = 16;
+
+    // A side is two ints and a long.
     private static final int ROOT = 0;
+    private static final int FRONT = 1;
     private static final int BEST_BOUND = 1;
-    private static final int SIDE_WORDS = 2;
 
     private final Table books;
-    private final LongArray sides;
+    
 
     /** A cache of {@link #books} for small instrument numbers. */
     private int[] smallBooks = new int[0];
 
     Books(Memory memory) {
-        books = new Table(memory, 0);
-        sides = memory.array(0);
+        super(memory, 0); books = new Table(memory, 0);
     }
 
     int book(int instrument) {
@@ -42,7 +49,7 @@ final class Books {
 
     private int findOrOpen(int instrument) {
         int book = books.findOrInsert(instrument, 0);
-        sides.grow(side(book + 1, false) * SIDE_WORDS);
+        growBytes((long) side(book + 1, false) * SIDE_BYTES);
         if (instrument < SMALL_INSTRUMENTS) {
             if (instrument >= smallBooks.length) {
                 smallBooks = Arrays.copyOf(smallBooks, 2 * instrument + 1);
@@ -80,19 +87,43 @@ final class Books {
     }
 
     int root(int side) {
-        return (int) sides.get(side * SIDE_WORDS + ROOT);
+        return getInt(view(side), ROOT);
     }
 
     void setRoot(int side, int node) {
-        sides.set(side * SIDE_WORDS + ROOT, node);
+        putInt(edit(side), ROOT, node);
+    }
+
+    /** The side's first leaf, or none. */
+    int front(int side) {
+        return getInt(view(side), FRONT);
+    }
+
+    void setFront(int side, int leaf) {
+        putInt(edit(side), FRONT, leaf);
     }
 
     /** No order on the side has a lower key. Cancels leave it behind, and the next taker to reach it corrects it. */
     long bestBound(int side) {
-        return sides.get(side * SIDE_WORDS + BEST_BOUND);
+        return getLong(view(side), BEST_BOUND);
     }
 
     void setBestBound(int side, long key) {
-        sides.set(side * SIDE_WORDS + BEST_BOUND, key);
+        putLong(edit(side), BEST_BOUND, key);
+    }
+
+    /** Takes the lower of the two, with no jump to mispredict. */
+    void lowerBestBound(int side, long key) {
+        long record = edit(side);
+        long excess = getLong(record, BEST_BOUND) - key - 1;
+        putLong(record, BEST_BOUND, key + ((excess + 1) & (excess >> 63)));
+    }
+
+    private long view(int side) {
+        return base() + (long) side * SIDE_BYTES;
+    }
+
+    private long edit(int side) {
+        return edit(view(side), SIDE_BYTES);
     }
 }

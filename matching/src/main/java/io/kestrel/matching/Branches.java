@@ -1,4 +1,5 @@
 package io.kestrel.matching;
+import io.kestrel.state.Slab;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
@@ -12,7 +13,7 @@ import io.kestrel.state.Pool;
  * The inner nodes of a side's tree. A child is a branch, or minus a leaf. The separator between two children is at
  * least every key on its left and at most every key on its right, so one price may span any number of leaves.
  */
-final class Branches {
+final class Branches extends Slab {
     static final int NONE = Pool.NONE;
     static final int FANOUT = 16;
 
@@ -23,17 +24,25 @@ final class Branches {
 
     private static final int SUMMED = 1 << 8;
 
-    private final Pool pool;
+    private static final int RECORD_BYTES = 192;
+
+
     private final Leaves leaves;
 
     Branches(Memory memory, Leaves leaves) {
-        pool = new Pool(memory, 24);
-        this.leaves = leaves;
+        super(memory, RECORD_BYTES); this.leaves = leaves; }
+
+    private long view(int branch) {
+        return base() + (long) branch * RECORD_BYTES;
+    }
+
+    private long edit(int branch) {
+        return edit(view(branch), RECORD_BYTES);
     }
 
     int create(int firstChild) {
-        int branch = pool.allocate();
-        long record = pool.edit(branch);
+        int branch = allocate(RECORD_BYTES); long record = edit(branch);
+ for (int word = 0; word < FANOUT; word++) { putLong(record, word, 0); }
         putInt(record, COUNT, 1);
         putInt(record, CHILDREN, firstChild);
         setParent(firstChild, branch);
@@ -41,34 +50,31 @@ final class Branches {
     }
 
     void free(int branch) {
-        pool.free(branch);
+        free(branch, edit(branch));
     }
 
     int count(int branch) {
-        return getInt(pool.view(branch), COUNT) & ~SUMMED;
+        return getInt(view(branch), COUNT) & ~SUMMED;
     }
 
     int child(int branch, int index) {
-        return getInt(pool.view(branch), CHILDREN + index);
+        return getInt(view(branch), CHILDREN + index);
     }
 
     /** The child in which a new order with this key belongs, by a binary search with no jump to mispredict. */
     int childFor(int branch, long key) {
-        long record = pool.view(branch);
-        long index = 8 & atMost(getLong(record, 8), key);
-        index += 4 & atMost(getLong(record, index + 4), key);
-        index += 2 & atMost(getLong(record, index + 2), key);
-        index += 1 & atMost(getLong(record, index + 1), key);
-        return getInt(record, CHILDREN + index);
-    }
-
-    /** All ones or all zeros. Keys are negative and no separator is positive, so this cannot overflow. */
-    private static long atMost(long separator, long key) {
-        return ~(key - separator) >> 63;
+        long record = view(branch);
+        // Keys are negative and no separator is positive, so these differences cannot overflow.
+        long after = key + 1;
+        long at = record + ((getLong(record, 8) - after) >> 63 & 64);
+        at += (getLong(at, 4) - after) >> 63 & 32;
+        at += (getLong(at, 2) - after) >> 63 & 16;
+        at += (getLong(at, 1) - after) >> 63 & 8;
+        return getInt((at + record) >>> 1, CHILDREN);
     }
 
     int indexOf(int branch, int child) {
-        long record = pool.view(branch);
+        long record = view(branch);
         for (int index = 0; index < FANOUT; index++) {
             if (getInt(record, CHILDREN + index) == child) {
                 return index;
@@ -78,12 +84,12 @@ final class Branches {
     }
 
     long separatorBefore(int branch, int index) {
-        return getLong(pool.view(branch), index);
+        return getLong(view(branch), index);
     }
 
     /** Adds a child anywhere but first. */
     void insert(int branch, int index, long separator, int child) {
-        long record = pool.edit(branch);
+        long record = edit(branch);
         int count = count(branch);
         for (long at = count; at > index; at--) {
             copyChild(record, at - 1, at);
@@ -96,7 +102,7 @@ final class Branches {
 
     /** Removes one of several children. Its keys then lead to its left neighbour, if it has one. */
     void remove(int branch, int index) {
-        long record = pool.edit(branch);
+        long record = edit(branch);
         int count = count(branch) - 1;
         if (index == 0) {
             putInt(record, CHILDREN, getInt(record, CHILDREN + 1));
@@ -128,28 +134,26 @@ final class Branches {
 
     /** Of a branch or of minus a leaf. */
     int parent(int node) {
-        return node < 0 ? leaves.parent(-node) : getInt(pool.view(node), PARENT);
+        return node < 0 ? leaves.parent(-node) : getInt(view(node), PARENT);
     }
 
     void setParent(int node, int branch) {
         if (node < 0) {
             leaves.setParent(-node, branch);
         } else {
-            putInt(pool.edit(node), PARENT, branch);
+            putInt(edit(node), PARENT, branch);
         }
     }
 
     /** Whether {@link Depth} holds this branch's current total. */
     boolean isSummed(int branch) {
-        return (getInt(pool.view(branch), COUNT) & SUMMED) != 0;
+        return (getInt(view(branch), COUNT) & SUMMED) != 0;
     }
 
     void setSummed(int branch, boolean summed) {
-        putInt(pool.edit(branch), COUNT, count(branch) | (summed ? SUMMED : 0));
+        putInt(edit(branch), COUNT, count(branch) | (summed ? SUMMED : 0));
     }
 
-    long touch(int branch) {
-        long record = pool.view(branch);
-        return getLong(record, 0) + getLong(record, 8) + getInt(record, CHILDREN);
+    int touch(int branch) { long record = view(branch); return getInt(record, 0) + getInt(record, CHILDREN / 2) + getInt(record, CHILDREN);
     }
 }

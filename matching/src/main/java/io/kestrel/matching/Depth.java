@@ -1,4 +1,9 @@
 package io.kestrel.matching;
+import io.kestrel.state.Slab;
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putInt;
+import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -7,20 +12,37 @@ import io.kestrel.state.Memory;
  * How many lots stand ahead of a position on a side. A node's total is worked out when it is asked for and kept until
  * the node changes, so trading pays almost nothing for it. A summed node has only summed children. Totals are only
  * ever added, and stop at {@link Long#MAX_VALUE}, which no order can exceed.
+ *
+ * <p>Once the {@link Effort} is spent, answers mean nothing. What was worked out is kept, so asking again makes progress.
  */
 final class Depth {
     private final Orders orders;
     private final Leaves leaves;
     private final Branches branches;
-    private final LongArray leafTotals;
-    private final LongArray branchTotals;
+    private final Effort effort; private final Totals leafTotals; private final Totals branchTotals;
 
-    Depth(Memory memory, Orders orders, Leaves leaves, Branches branches) {
+    /** Outside the digest, because a leader works some out for its queries. */
+    private static final class Totals extends Slab {
+        Totals(Memory memory) {
+            super(memory, 0);
+        }
+
+        long get(int node) {
+            return getLong(base(), node);
+        }
+
+        void set(int node, long total) {
+            growBytes((node + 1L) * Long.BYTES);
+            putLong(edit(base() + (long) node * Long.BYTES, Long.BYTES), 0, total);
+        }
+    }
+
+    Depth(Memory memory, Orders orders, Leaves leaves, Branches branches, Effort effort) { this.effort = effort;
         this.orders = orders;
         this.leaves = leaves;
         this.branches = branches;
-        leafTotals = memory.array(0);
-        branchTotals = memory.array(0);
+        leafTotals = new Totals(memory);
+        branchTotals = new Totals(memory);
     }
 
     /** Call before any change to a leaf or to the quantity of an order in it. */
@@ -47,10 +69,12 @@ final class Depth {
     }
 
     /** A node's total; or, as soon as it is known to be at least {@code enough}, any such number. */
-    private long total(int node, long enough) {
+    long total(int node, long enough) {
         if (node < 0) {
             if (!leaves.isSummed(-node)) {
-                keep(leafTotals, -node, sumOrders(-node, leaves.count(-node)));
+                if (effort.isSpent()) { return enough; }
+effort.spend(Leaves.SLOTS);
+leafTotals.set(-node, sumOrders(-node, leaves.count(-node)));
                 leaves.setSummed(-node, true);
             }
             return leafTotals.get(-node);
@@ -60,7 +84,7 @@ final class Depth {
         }
         long sum = sumChildren(node, branches.count(node), enough);
         if (sum < enough) {
-            keep(branchTotals, node, sum);
+            branchTotals.set(node, sum);
             branches.setSummed(node, true);
         }
         return sum;
@@ -80,11 +104,6 @@ final class Depth {
             sum = plus(sum, orders.quantity(leaves.order(leaf, rank)));
         }
         return sum;
-    }
-
-    private static void keep(LongArray totals, int node, long total) {
-        totals.grow(node + 1);
-        totals.set(node, total);
     }
 
     private static long plus(long lots, long more) {

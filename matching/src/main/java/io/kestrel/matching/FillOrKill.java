@@ -14,7 +14,11 @@ final class FillOrKill {
 
     private static final int REMEMBERED_BLOCKERS = 64;
 
-    private final Queues queues;
+    enum Verdict { FILL, KILL,
+/** The effort is spent. Ask again before anything changes. */
+PAUSED }
+
+private final Queues queues;
     private final Orders orders;
     private final Leaves leaves;
     private final Owners owners;
@@ -29,6 +33,9 @@ final class FillOrKill {
     private int leaf;
     private long lotsMissing;
 
+/** The next of the account's orders to check, while a search is paused. */
+private int own;
+
     FillOrKill(Memory memory, Queues queues, Owners owners) {
         this.queues = queues;
         this.owners = owners;
@@ -38,44 +45,58 @@ final class FillOrKill {
     }
 
     /** {@code limit} is the worst key that the request accepts on the makers' {@code side}. */
-    boolean canFill(int side, long limit, Request request) {
+    Verdict judge(int side, long limit, Item taker) {
+        int book = Books.bookOf(side);
+        int hint = Math.floorMod(Owners.hash(taker.account, book), REMEMBERED_BLOCKERS);
+        if (own == Orders.NONE) {
+            walkFront(side, limit, taker);
+            if (leaf == Queues.NO_LEAF) {
+                return lotsMissing <= 0 ? Verdict.FILL : Verdict.KILL;
+            }
+            int last = queues.leafFor(side, limit);
+            boolean killed = !queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity) || blocks((int) blockers.get(hint));
+            if (queues.effort.isSpent() || (!killed && !owners.sort(account, book))) {
+                return Verdict.PAUSED;
+            }
+            if (killed) {
+                return Verdict.KILL;
+            }
+            own = orders.older(owners.oldest(account, book));
+        }
+        int blocker = findBlocker(owners.oldest(account, book));
+        if (blocker == Orders.NONE && own != Orders.NONE) {
+            return Verdict.PAUSED;
+        }
+        own = Orders.NONE;
+        blockers.set(hint, blocker);
+        return blocker == Orders.NONE ? Verdict.FILL : Verdict.KILL;
+    }
+
+    private void walkFront(int side, long limit, Item taker) {
         this.side = side;
         this.limit = limit;
-        account = request.account;
-        quantity = request.quantity;
+        account = taker.account;
+        quantity = taker.quantity;
         lotsMissing = quantity;
-        leaf = queues.firstLeaf(side);
+        leaf = queues.books.front(side);
         for (int walked = 0; walked < SHORT_WALK_LEAVES && leaf != Queues.NO_LEAF; walked++) {
             walkLeaf();
         }
-        if (leaf == Queues.NO_LEAF) {
-            return lotsMissing <= 0;
-        }
-        int last = queues.leafFor(side, limit);
-        int hint = Math.floorMod(Owners.hash(account, Books.bookOf(side)), REMEMBERED_BLOCKERS);
-        if (!queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity) || blocks((int) blockers.get(hint))) {
-            return false;
-        }
-        int blocker = findBlocker(owners.oldest(account, Books.bookOf(side)));
-        blockers.set(hint, blocker);
-        return blocker == Orders.NONE;
     }
 
     /** Searches the account's orders and the book by turns, so the shorter of the two sets the cost. */
     private int findBlocker(int oldest) {
-        int own = oldest;
-        while (own != Orders.NONE && leaf != Queues.NO_LEAF) {
-            own = orders.older(own);
-            if (blocks(own)) {
-                return own;
-            }
-            if (own == oldest) {
+        while (own != Orders.NONE) {
+            boolean blocked = blocks(own);
+            if (queues.effort.isSpent()) {
                 break;
             }
-            int met = walkLeaf();
+            queues.effort.spend(Leaves.SLOTS);
+            int met = blocked ? own : own == oldest ? Orders.NONE : walkLeaf();
             if (met != Orders.NONE) {
                 return met;
             }
+            own = own == oldest || leaf == Queues.NO_LEAF ? Orders.NONE : orders.older(own);
         }
         return Orders.NONE;
     }

@@ -1,4 +1,5 @@
 package io.kestrel.matching;
+import io.kestrel.state.Slab;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
@@ -13,10 +14,10 @@ import io.kestrel.state.Pool;
  * leaf. One word lists the slots by rank, four bits each, so adding and removing need no shifting and no branch. The
  * keys in a leaf share all but their low 31 bits.
  */
-final class Leaves {
+final class Leaves extends Slab {
     static final int SLOTS = 13;
 
-    // The first line, as ints: the low bits of each key (zero when the slot is free), their high bits, and the ranks.
+    // The first line, as ints: the low bits of each key (or FREE), their high bits, and the ranks.
     private static final int LOW_KEYS = 0;
     private static final int HIGH_KEY = 13;
     private static final int RANKS_WORD = 7;
@@ -25,7 +26,11 @@ final class Leaves {
     private static final int ORDERS = 16;
     private static final int PARENT = 29;
     private static final int SIDE = 30;
-    private static final int NARROWED_IN_BATCH = 31;
+    
+private static final int RECORD_BYTES = 128;
+
+/** As an unsigned number it is above the low bits of every key. */
+private static final int FREE = Integer.MIN_VALUE;
 
     private static final int LOW_BITS = 31;
     private static final int COUNT_SHIFT = 4 * SLOTS;
@@ -33,14 +38,26 @@ final class Leaves {
     private static final long ALL_FREE = 0xCBA9876543210L;
     private static final long EACH_RANK = 0x1111111111111L;
     private static final long SUMMED = 1L << 56;
-    private static final long INT_SIGNS = 0x8000000080000000L;
+    private static final int STAMP_SHIFT = 57;
+private static final long INT_SIGNS = 0x8000000080000000L;
 
-    private final Pool pool;
+    
     private final Orders orders;
 
     Leaves(Memory memory, Orders orders) {
-        pool = new Pool(memory, 16);
-        this.orders = orders;
+        super(memory, RECORD_BYTES); this.orders = orders; }
+
+    private long view(int leaf) {
+        return base() + (long) leaf * RECORD_BYTES;
+    }
+
+    private long edit(int leaf) {
+        return edit(view(leaf), RECORD_BYTES);
+    }
+
+    /** What a batch leaves on the leaves that it narrows. Batches that share a stamp only cost each other a search. */
+    static int stampOf(long firstSequence) {
+        return (int) (firstSequence * 0x9E3779B97F4A7C15L >>> STAMP_SHIFT);
     }
 
     static int leafAt(int place) {
@@ -53,44 +70,45 @@ final class Leaves {
     }
 
     int create(int side) {
-        int leaf = pool.allocate();
-        long record = pool.edit(leaf);
+        int leaf = allocate(RECORD_BYTES); long record = edit(leaf);
+for (int slot = 0; slot < SLOTS; slot++) { putInt(record, LOW_KEYS + slot, FREE); }
+putInt(record, PARENT, Branches.NONE);
         putLong(record, RANKS_WORD, ALL_FREE);
         putInt(record, SIDE, side);
         return leaf;
     }
 
     void free(int leaf) {
-        pool.free(leaf);
+        free(leaf, edit(leaf));
     }
 
     int count(int leaf) {
-        return countOf(getLong(pool.view(leaf), RANKS_WORD));
+        return countOf(getLong(view(leaf), RANKS_WORD));
     }
 
     int order(int leaf, int rank) {
-        long record = pool.view(leaf);
+        long record = view(leaf);
         return getInt(record, ORDERS + slot(getLong(record, RANKS_WORD), rank));
     }
 
     long key(int leaf, int rank) {
-        long record = pool.view(leaf);
+        long record = view(leaf);
         int low = getInt(record, LOW_KEYS + slot(getLong(record, RANKS_WORD), rank));
-        return floorAt(record) | (low & Integer.MAX_VALUE);
+        return floorAt(record) | low;
     }
 
     long floorOf(int leaf) {
-        return floorAt(pool.view(leaf));
+        return floorAt(view(leaf));
     }
 
     /** Only for an empty leaf. */
     void setFloor(int leaf, long key) {
-        putInt(pool.edit(leaf), HIGH_KEY, (int) (key >> LOW_BITS));
+        putInt(edit(leaf), HIGH_KEY, (int) (key >> LOW_BITS));
     }
 
     /** How many of the leaf's orders come before a new one with this key. */
     int rankFor(int leaf, long key) {
-        long record = pool.view(leaf);
+        long record = view(leaf);
         if (floor(key) != floorAt(record)) {
             return key < floorAt(record) ? 0 : count(leaf);
         }
@@ -98,104 +116,113 @@ final class Leaves {
     }
 
     int rankAt(int place) {
-        return rankOf(getLong(pool.view(leafAt(place)), RANKS_WORD), place & 15);
+        return rankOf(getLong(view(leafAt(place)), RANKS_WORD), place & 15);
     }
 
-    /** Returns false, changing nothing, if the leaf is full or holds keys with other high bits. */
-    boolean add(int leaf, long key, int order) {
-        long record = pool.edit(leaf);
+    /** Whether the leaf has a free slot, and its keys have the same high bits as this one. */
+    boolean hasRoom(int leaf, long key) {
+        long record = view(leaf);
+        return countOf(getLong(record, RANKS_WORD)) < SLOTS && getInt(record, HIGH_KEY) == (int) (key >> LOW_BITS);
+    }
+
+    /** Whether the leaf has room, has no total to forget, and has not been narrowed in this batch. */
+    boolean isReady(int leaf, long key, int stamp) {
+        long ranks = getLong(view(leaf), RANKS_WORD);
+        return ranks >>> STAMP_SHIFT != stamp && (ranks >>> COUNT_SHIFT & 31) < SLOTS && hasRoom(leaf, key);
+    }
+
+    /** Returns the order's place. The leaf must have room. */
+    int add(int leaf, long key, int order) {
+        long record = edit(leaf);
         long ranks = getLong(record, RANKS_WORD);
         int count = countOf(ranks);
-        if (count == SLOTS || floorAt(record) != floor(key)) {
-            return false;
-        }
         int rank = countAtMost(record, low(key));
         long slot = slot(ranks, count);
         long moved = ((1L << (4 * count)) - 1) & -(1L << (4 * rank));
         long kept = ranks & ~(moved | 15L << (4 * count));
         putLong(record, RANKS_WORD, (kept | (ranks & moved) << 4 | slot << (4 * rank)) + (1L << COUNT_SHIFT));
-        fill(leaf, record, slot, low(key), order);
-        pool.addToDigest(key);
-        return true;
+        return fill(leaf, record, slot, low(key), order);
     }
 
     /** Returns how many orders are left in the leaf. */
     int remove(int place) {
-        long record = pool.edit(leafAt(place));
+        long record = edit(leafAt(place));
         long ranks = getLong(record, RANKS_WORD);
         long slot = place & 15;
         long moved = SLOTS_MASK & -(1L << (4 * rankOf(ranks, place & 15)));
         long closedUp = (ranks & ~moved) | ((ranks & SLOTS_MASK) >>> 4 & moved) | slot << (COUNT_SHIFT - 4);
         putLong(record, RANKS_WORD, closedUp - (1L << COUNT_SHIFT));
-        putInt(record, LOW_KEYS + slot, 0);
+        putInt(record, LOW_KEYS + slot, FREE);
         return countOf(ranks) - 1;
     }
 
     /** Moves the orders from {@code firstRank} on to the end of another leaf. */
     void move(int from, int firstRank, int to) {
-        long source = pool.edit(from);
-        long target = pool.edit(to);
+        long source = edit(from);
+        long target = edit(to);
         long sourceRanks = getLong(source, RANKS_WORD);
         long targetRanks = getLong(target, RANKS_WORD);
         int count = countOf(sourceRanks) - firstRank;
         for (int moved = 0; moved < count; moved++) {
             long slot = slot(sourceRanks, firstRank + moved);
             long free = slot(targetRanks, countOf(targetRanks) + moved);
-            fill(to, target, free, getInt(source, LOW_KEYS + slot), getInt(source, ORDERS + slot));
-            putInt(source, LOW_KEYS + slot, 0);
+            int order = getInt(source, ORDERS + slot);
+Orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_KEYS + slot), order));
+            putInt(source, LOW_KEYS + slot, FREE);
         }
         putLong(source, RANKS_WORD, sourceRanks - ((long) count << COUNT_SHIFT));
         putLong(target, RANKS_WORD, targetRanks + ((long) count << COUNT_SHIFT));
     }
 
     int parent(int leaf) {
-        return getInt(pool.view(leaf), PARENT);
+        return getInt(view(leaf), PARENT);
     }
 
     void setParent(int leaf, int branch) {
-        putInt(pool.edit(leaf), PARENT, branch);
+        putInt(edit(leaf), PARENT, branch);
     }
 
     int side(int leaf) {
-        return getInt(pool.view(leaf), SIDE);
+        return getInt(view(leaf), SIDE);
     }
 
-    /** The last batch in which some keys stopped leading to this leaf. It outlives {@link #free}. */
-    int narrowedInBatch(int leaf) {
-        return getInt(pool.view(leaf), NARROWED_IN_BATCH);
+    /** Whether some keys may have stopped leading to this leaf in this batch. It outlives {@link #free}. */
+    boolean isNarrowed(int leaf, int stamp) {
+        return getLong(view(leaf), RANKS_WORD) >>> STAMP_SHIFT == stamp;
     }
 
-    void setNarrowedInBatch(int leaf, int batch) {
-        putInt(pool.edit(leaf), NARROWED_IN_BATCH, batch);
+    void setNarrowed(int leaf, int stamp) {
+        long record = edit(leaf);
+        putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~(-1L << STAMP_SHIFT)) | (long) stamp << STAMP_SHIFT);
     }
 
     /** Whether {@link Depth} holds this leaf's current total. */
     boolean isSummed(int leaf) {
-        return (getLong(pool.view(leaf), RANKS_WORD) & SUMMED) != 0;
+        return (getLong(view(leaf), RANKS_WORD) & SUMMED) != 0;
     }
 
     void setSummed(int leaf, boolean summed) {
-        long record = pool.edit(leaf);
+        long record = edit(leaf);
         putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
     }
 
-    int touch(int leaf) {
-        long record = pool.view(leaf);
-        return getInt(record, HIGH_KEY) + getInt(record, SIDE);
+    /** Reads the first line, which is all that adding and removing wait for. */
+    int touchKeys(int leaf) {
+        return getInt(view(leaf), HIGH_KEY);
     }
 
-    private void fill(int leaf, long record, long slot, int lowKey, int order) {
+    private static int fill(int leaf, long record, long slot, int lowKey, int order) {
         putInt(record, LOW_KEYS + slot, lowKey);
         putInt(record, ORDERS + slot, order);
-        orders.setPlace(order, leaf << 4 | (int) slot);
+        return leaf << 4 | (int) slot;
     }
 
-    /** Two keys to a word. With their signs flipped, subtracting one leaves the sign set unless it is larger. */
+    /** Two keys to a word. Subtracting one from this key with its sign set leaves the sign unless it is larger. */
     private static int countAtMost(long record, int lowKey) {
-        long both = Integer.toUnsignedLong(lowKey) * 0x100000001L;
-        int count = (lowKey - (getInt(record, LOW_KEYS + SLOTS - 1) ^ Integer.MIN_VALUE)) >>> 31;
+        long both = lowKey * 0x100000001L | INT_SIGNS;
+        int count = ((int) both - getInt(record, LOW_KEYS + SLOTS - 1)) >>> 31;
         for (int word = 0; word < SLOTS / 2; word++) {
-            count += Long.bitCount((both - (getLong(record, word) ^ INT_SIGNS)) & INT_SIGNS);
+            count += Long.bitCount((both - getLong(record, word)) & INT_SIGNS);
         }
         return count;
     }
@@ -218,8 +245,7 @@ final class Leaves {
         return Long.numberOfTrailingZeros((differences - EACH_RANK) & ~differences & EACH_RANK << 3) >>> 2;
     }
 
-    /** Negative, so that it is below the zero of a free slot. */
     private static int low(long key) {
-        return (int) key | Integer.MIN_VALUE;
+        return (int) key & Integer.MAX_VALUE;
     }
 }

@@ -1,201 +1,257 @@
 package io.kestrel.matching;
 
-import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookChange;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Result;
-import io.kestrel.protocol.TimeInForce;
 import io.kestrel.state.Memory;
-import io.kestrel.stream.Outbox;
 
-/** The matching rules: what each request does to the books, and which results it gives. */
+/**
+ * The matching rules: what each request does to the books, and which results it gives. A request that visits very many
+ * orders pauses when its {@link Effort} is spent. Its item is then left as the request that remains to be done.
+ */
 final class Matcher {
+    private final Batch batch;
+    private final Effort effort;
     private final Queues queues;
+    private final Books books;
     private final Orders orders;
     private final OrderIndex index;
     private final Owners owners;
+    private final LookAhead lookAhead;
+    private final ReadAhead readAhead;
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
-    private final ReadAhead readAhead;
     private final Ticker ticker;
-    private final Addresser addresser;
-    private final Outbox results;
-    private final Result result = new Result();
+    private final Outcomes outcomes;
+
+    private int current;
     private boolean watched;
 
-    Matcher(
-            Memory memory,
-            Queues queues,
-            OrderIndex index,
-            Owners owners,
-            Ticker ticker,
-            Addresser addresser,
-            Outbox results) {
-        this.addresser = addresser;
+    // The part of its ring that a mass cancel has still to walk.
+    private int nextOwned;
+    private int lastOwned;
+
+    Matcher(Memory memory, Batch batch, Queues queues, Ticker ticker, Outcomes.Sink sink) {
+        this.batch = batch;
         this.queues = queues;
-        this.index = index;
         this.ticker = ticker;
-        this.results = results;
+        effort = queues.effort;
+        books = queues.books;
         orders = queues.orders;
-        this.owners = owners;
-        closed = new ClosedOrders(orders, index, owners);
+        index = new OrderIndex(memory, orders);
+        owners = new Owners(memory, orders, effort);
+        lookAhead = new LookAhead(batch, queues, index, owners);
         readAhead = new ReadAhead(queues);
+        closed = new ClosedOrders(orders, index);
         fillOrKill = new FillOrKill(memory, queues, owners);
+        outcomes = new Outcomes(batch, sink);
     }
 
-    /** Applies a batch and empties it. */
-    void apply(Batch batch) {
-        queues.beginBatch((int) batch.item(0).sequence);
-        batch.lookAhead();
-        for (int at = 0; at < batch.size(); at++) {
-            apply(batch.item(at));
-        }
-        closed.release();
-        index.grow();
-        batch.clear();
+    /** Starts on the batch, which has just been filled. */
+    void begin() {
+        current = 0;
+        queues.beginBatch(batch.items[0].sequence);
+        lookAhead.run(batch.size);
     }
 
-    private void apply(Batch.Item item) {
-        Request request = item.request;
-        result.sequence = item.sequence;
-        result.instrument = request.instrument;
-        result.account = request.account;
-        watched = ticker.begin(item.book, request.instrument);
-        if (!isPositive(request)) {
-            emit(Result.Kind.MISSED, request.number, 0);
-            return;
+    /** Goes on with the batch. Returns true, having emptied it, or false for a pause. */
+    boolean run() {
+        boolean done = applyRemaining();
+        outcomes.flush();
+        if (done) {
+            closed.release();
+            index.grow();
+            owners.grow();
+            batch.size = 0;
         }
-        if (request.action == Action.CANCEL_ALL) {
-            cancelAll(item);
-        } else if ((request.action == Action.NEW || amendTarget(item)) && request.entersOrder()) {
-            enter(item);
-        }
+        return done;
     }
 
-    /** Order management refuses the others. Should one come anyway, it must not damage a book. */
-    private static boolean isPositive(Request request) {
-        return request.entersOrder()
-                ? request.price > 0 && request.quantity > 0
-                : request.action != Action.REDUCE || request.quantity > 0;
-    }
-
-    /** Cancels or reduces the target, and returns whether it was open. */
-    private boolean amendTarget(Batch.Item item) {
-        Request request = item.request;
-        int order = item.target;
-        if (!orders.isOpenAs(order, request.account, request.target)) {
-            order = index.find(item.targetBucket, request.account, request.target);
-        }
-        if (order == Orders.NONE || orders.book(order) != item.book) {
-            emit(Result.Kind.MISSED, request.number, 0);
-            return false;
-        }
-        if (request.action == Action.REDUCE && request.quantity < orders.quantity(order)) {
-            show(BookChange.Kind.REMOVED, order, request.quantity);
-            queues.reduce(order, request.quantity);
-            emit(Result.Kind.REDUCED, request.target, request.quantity);
-        } else {
-            cancel(order, item.targetBucket);
+    private boolean applyRemaining() {
+        Item[] items = batch.items;
+        for (int at = current, size = batch.size; at < size; at++) {
+            current = at;
+            Item item = items[at];
+            watched = ticker.begin(item);
+            if (!(item.action == Item.NEW ? enter(item) : item.action == Item.CANCEL ? cancel(item) : amend(item))) {
+                return false;
+            }
         }
         return true;
     }
 
-    private void cancelAll(Batch.Item item) {
-        // Afterwards the ring ahead of the walk holds only open orders, which nothing can release under it.
-        closed.release();
-        int next = owners.oldest(item.request.account, item.book);
-        int newest = orders.older(next);
-        for (int order = Orders.NONE, walked = 0; order != newest; walked++) {
-            order = next;
-            next = orders.newer(order);
+    private boolean cancel(Item item) {
+        int order = findTarget(item);
+        if (order != Orders.NONE) {
+            cancelTarget(item, order);
+        }
+        return true;
+    }
+
+    private boolean amend(Item item) {
+        if (item.action == Item.CANCEL_ALL) {
+            return cancelAll(item);
+        }
+        boolean replaces = item.action == Item.REPLACE;
+        if (item.quantity <= 0 || (replaces && item.price <= 0)) {
+            return miss(item);
+        }
+        int order = findTarget(item);
+        if (order == Orders.NONE) {
+            return true;
+        }
+        if (!replaces && item.quantity < orders.quantity(order)) {
+            show(BookChange.Kind.REMOVED, order, item.quantity);
+            queues.reduce(order, item.quantity);
+            outcomes.add(Outcomes.REDUCED, current, item.target, item.quantity);
+            return true;
+        }
+        cancelTarget(item, order);
+        item.action = Item.NEW;
+        return !replaces || enter(item);
+    }
+
+    /** The order, if it is open on this instrument. Otherwise the request has missed. */
+    private int findTarget(Item item) {
+        int order = index.find(item.targetBucket, item.account, item.target);
+        if (orders.book(order) == item.book()) {
+            return order;
+        }
+        miss(item);
+        return Orders.NONE;
+    }
+
+    private boolean miss(Item item) {
+        outcomes.add(Outcomes.MISSED, current, item.number, 0);
+        return true;
+    }
+
+    private void cancelTarget(Item item, int order) {
+        withdraw(order, item.target);
+        index.remove(item.targetBucket, order);
+        orders.free(order);
+    }
+
+    private void withdraw(int order, long request) {
+        long record = orders.edit(order);
+        long lots = orders.quantityAt(record);
+        outcomes.add(Outcomes.CANCELLED, current, request, lots);
+        show(BookChange.Kind.REMOVED, order, lots);
+        owners.remove(order, record);
+        queues.remove(record);
+    }
+
+    private boolean cancelAll(Item item) {
+        if (nextOwned == Orders.NONE) {
+            if (!owners.sort(item.account, item.book())) {
+                return false;
+            }
+            nextOwned = owners.oldest(item.account, item.book());
+            lastOwned = orders.older(nextOwned);
+        }
+        for (int walked = 0; nextOwned != Orders.NONE; walked++) {
+            if (effort.isSpent()) {
+                return false;
+            }
+            effort.spend(1);
+            int order = nextOwned;
+            nextOwned = order == lastOwned ? Orders.NONE : orders.newer(order);
             if (walked % ReadAhead.STRIDE == 0) {
-                readAhead.ring(order, newest);
+                readAhead.ring(order, lastOwned);
             }
-            if (orders.account(order) == item.request.account && orders.book(order) == item.book) {
-                cancel(order, index.bucket(orders.shortName(order)));
-            }
-        }
-    }
-
-    private void cancel(int order, int bucket) {
-        emit(Result.Kind.CANCELLED, orders.request(order), orders.quantity(order));
-        show(BookChange.Kind.REMOVED, order, orders.quantity(order));
-        queues.remove(order);
-        closed.add(order, bucket);
-    }
-
-    private void enter(Batch.Item item) {
-        Request request = item.request;
-        int side = Books.side(item.book, request.buy);
-        int makers = Books.opposite(side);
-        long limit = Books.key(makers, request.price);
-        long open = request.quantity;
-        boolean rests = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST;
-        if (queues.books.bestBound(makers) <= limit) {
-            boolean mayTrade = request.tif == TimeInForce.FOK
-                    ? fillOrKill.canFill(makers, limit, request)
-                    : request.tif != TimeInForce.POST;
-            for (int maker, fills = 0; open > 0 && (maker = bestWithin(makers, limit)) != Orders.NONE; fills++) {
-                if (!mayTrade || orders.account(maker) == request.account) {
-                    rests = false;
-                    break;
-                }
-                if (fills % ReadAhead.STRIDE == Leaves.SLOTS) {
-                    readAhead.front(makers);
-                }
-                open -= fill(request, maker, open);
+            if (orders.account(order) == item.account && orders.book(order) == item.book()) {
+                withdraw(order, orders.request(order));
+                closed.add(order);
             }
         }
-        if (open > 0 && rests) {
-            int order = orders.create(request.account, request.number, side, open);
-            queues.add(side, Books.key(side, request.price), order, item.leaf());
-            index.add(item.bucket, order);
-            owners.add(item.pile, order);
-            show(BookChange.Kind.ADDED, order, open);
-            addresser.onResting(request.account);
-        } else if (open > 0) {
-            emit(Result.Kind.CANCELLED, request.number, open);
+        return true;
+    }
+
+    private boolean enter(Item item) {
+        // Order management refuses these. Should one come anyway, it must not damage a book.
+        if (item.price <= 0 || item.quantity <= 0) {
+            return miss(item);
         }
+        int makers = Books.opposite(item.side);
+        long limit = Books.key(makers, item.price);
+        if (books.bestBound(makers) <= limit) {
+            if (!take(item, makers, limit)) {
+                return false;
+            }
+            if (item.quantity == 0) {
+                return true;
+            }
+        }
+        if (Item.mayRest(item.tif) != 0) {
+            rest(item);
+        } else {
+            outcomes.add(Outcomes.CANCELLED, current, item.number, item.quantity);
+        }
+        return true;
     }
 
-    /** The side's first order if its key is within the limit, or none. Leaves its price in the result. */
-    private int bestWithin(int side, long limit) {
-        int leaf = queues.firstLeaf(side);
-        long best = leaf == Queues.NO_LEAF ? Books.NO_KEY : queues.leaves.key(leaf, 0);
-        queues.books.setBestBound(side, best);
-        result.price = Books.price(side, best);
-        return best <= limit ? queues.leaves.order(leaf, 0) : Orders.NONE;
+    private void rest(Item item) {
+        int order = orders.create(item.account, item.number, item.side, item.quantity, item.key);
+        long record = orders.edit(order);
+        index.add(item.bucket, order, record);
+        owners.add(item.pile, order, record);
+        Orders.setPlaceAt(record, queues.add(item.side, item.key, order, -item.node));
+        show(BookChange.Kind.ADDED, order, item.quantity);
     }
 
-    private long fill(Request taker, int maker, long wanted) {
-        long offered = orders.quantity(maker);
-        long lots = Math.min(wanted, offered);
-        result.takerBuys = taker.buy;
-        result.makerAccount = orders.account(maker);
-        result.makerRequest = orders.request(maker);
-        emit(Result.Kind.FILL, taker.number, lots);
+    /** Takes the fills off the item's quantity. If the rest would still cross, makes the item one that cannot rest. */
+    private boolean take(Item item, int makers, long limit) {
+        if (item.tif == Item.FOK) {
+            FillOrKill.Verdict verdict = fillOrKill.judge(makers, limit, item);
+            if (verdict != FillOrKill.Verdict.FILL) {
+                return verdict == FillOrKill.Verdict.KILL;
+            }
+            item.tif = Item.IOC;
+        }
+        for (int fills = 0; item.quantity > 0; fills++) {
+            int leaf = books.front(makers);
+            long best = leaf == Queues.NO_LEAF ? Books.NO_KEY : queues.leaves.key(leaf, 0);
+            books.setBestBound(makers, best);
+            if (best > limit) {
+                break;
+            }
+            int maker = queues.leaves.order(leaf, 0);
+            if (item.tif == Item.POST || orders.account(maker) == item.account) {
+                item.tif = Item.IOC;
+                break;
+            }
+            if (effort.isSpent()) {
+                return false;
+            }
+            effort.spend(1);
+            if (fills % ReadAhead.STRIDE == Leaves.SLOTS) {
+                readAhead.front(makers);
+            }
+            fill(item, maker, Books.price(makers, best));
+        }
+        return true;
+    }
+
+    private void fill(Item taker, int maker, long price) {
+        long record = orders.edit(maker);
+        long offered = orders.quantityAt(record);
+        long lots = Math.min(taker.quantity, offered);
+        taker.quantity -= lots;
+        Outcomes.Outcome fill = outcomes.add(Outcomes.FILL, current, taker.number, lots);
+        fill.makerAccount = orders.account(maker);
+        fill.makerRequest = orders.request(maker);
+        fill.price = price;
         show(BookChange.Kind.TRADED, maker, lots);
         if (lots == offered) {
-            queues.takeOut(maker);
-            closed.add(maker, index.bucket(orders.shortName(maker)));
+            owners.remove(maker, record);
+            queues.takeOut(record);
+            closed.add(maker);
         } else {
             queues.reduce(maker, lots);
         }
-        return lots;
     }
 
     private void show(BookChange.Kind kind, int order, long lots) {
         if (watched) {
             ticker.write(kind, order, lots);
         }
-    }
-
-    private void emit(Result.Kind kind, long request, long quantity) {
-        result.kind = kind;
-        result.request = request;
-        result.quantity = quantity;
-        addresser.address(result);
-        result.write(results.begin());
-        results.end();
     }
 }

@@ -24,18 +24,15 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
-    private static final int LAYOUT_VERSION = 4;
+    private static final int LAYOUT_VERSION = 5;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
     private final RuleBook ruleBook = new RuleBook(memory);
     private final Queues queues = new Queues(memory);
-    private final OrderIndex index = new OrderIndex(memory, queues.orders);
-    private final Owners owners = new Owners(memory, queues.orders);
-    private final Batch batch = new Batch(queues, index, owners);
-    private final Reader messages = new Reader();
-    private final Reader message = new Reader();
-    private final int group;
+    private final Batch batch = new Batch();
+    private final RequestDecoder decoder = new RequestDecoder();
+    private final int group; private final int sliceOrders;
     private final Outboxes outboxes;
     private final Addresser addresser;
     private final Ticker ticker;
@@ -44,13 +41,15 @@ public final class MatchingMachine implements Machine {
 
     private record Sender(int omsGroup, Outbox receipts) {}
 
-    public MatchingMachine(int group, Outboxes outboxes) {
+    public MatchingMachine(int group, Outboxes outboxes) { this(group, outboxes, Effort.SLICE); }
+
+MatchingMachine(int group, Outboxes outboxes, int sliceOrders) { this.sliceOrders = sliceOrders;
         this.group = group;
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, queues, index, owners, ticker, addresser, results);
+        matcher = new Matcher(memory, batch, queues, ticker, new ResultEncoder(addresser, results));
     }
 
     @Override
@@ -62,40 +61,48 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
-        Sender sender = senders.computeIfAbsent(stream, this::senderOf);
-        addresser.beginBlock(sender.omsGroup);
-        ticker.setTime(timeMs);
-        long first = lastSequence.get(0) + 1;
-        long sequence = first;
-        for (messages.wrap(block.messages()); messages.nextMessage(message); sequence++) {
-            addToBatch(sequence);
-            if (batch.size() == Batch.CAPACITY) {
-                matcher.apply(batch);
-            }
+        if (batch.size > 0) {
+            throw new IllegalStateException("a block has come before the last one is finished");
         }
-        if (batch.size() > 0) {
-            matcher.apply(batch);
-        }
-        if (sequence > first) {
-            lastSequence.set(0, sequence - 1);
-            addresser.endBlock(sequence - 1);
-            Receipt.CODEC.write(new Receipt(sender.omsGroup, first, (int) (sequence - first)), sender.receipts.begin());
+        if (block.count() > 0) {
+            Sender sender = senders.computeIfAbsent(stream, this::senderOf);
+            long first = lastSequence.get(0) + 1;
+            lastSequence.add(0, block.count());
+            // First, because the orders are accepted however long they take to match.
+            Receipt.CODEC.write(new Receipt(sender.omsGroup, first, (int) block.count()), sender.receipts.begin());
             sender.receipts.end();
+            addresser.beginBlock(sender.omsGroup);
+            ticker.setTime(timeMs);
+            decoder.wrap(block.messages(), first);
+            resume();
         }
         return true;
+    }
+
+    @Override
+    public boolean isPaused() {
+        return batch.size > 0;
+    }
+
+    @Override
+    public void resume() {
+        queues.effort.allow(sliceOrders);
+        while (batch.size > 0 || decoder.hasMore()) {
+            if (batch.size == 0) {
+                decoder.fill(batch);
+                addresser.noteAccounts(batch);
+                matcher.begin();
+            }
+            if (!matcher.run()) {
+                return;
+            }
+        }
+        addresser.endBlock(lastSequence.get(0));
     }
 
     private Sender senderOf(String orders) {
         int omsGroup = Streams.source(orders);
         return new Sender(omsGroup, outboxes.named(Streams.receipts(group, omsGroup)));
-    }
-
-    private void addToBatch(long sequence) {
-        try {
-            batch.add(sequence, message);
-        } catch (MalformedException e) {
-            // It names nobody to answer, and throwing would stop every replica here. It keeps its sequence number.
-        }
     }
 
     @Override

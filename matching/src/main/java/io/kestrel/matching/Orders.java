@@ -1,16 +1,22 @@
 package io.kestrel.matching;
 
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Slab;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.state.Memory;
-import io.kestrel.state.Pool;
-
-/** The records of resting orders, two to a cache line. An order's price is kept by its leaf. */
-final class Orders {
+/**
+ * The records of resting orders, two to a cache line. An order's price is kept by its leaf. A {@code record} is an address
+ * from {@link #edit}, valid until the next order is created.
+ */
+final class Orders extends Slab {
+    /** No order. It is closed, and in no book. */
     static final int NONE = Pool.NONE;
+
+    private static final int RECORD_BYTES = 32;
 
     // Ints. The first two together are the order's short name.
     private static final int ACCOUNT = 0;
@@ -30,12 +36,19 @@ final class Orders {
     private static final int WIDE_REQUEST = 0;
     private static final int WIDE_QUANTITY = 1;
 
-    private final Pool records;
     private final Pool wide;
 
     Orders(Memory memory) {
-        records = new Pool(memory, 4);
+        super(memory, RECORD_BYTES);
         wide = new Pool(memory, 2);
+    }
+
+    private long view(int order) {
+        return base() + (long) order * RECORD_BYTES;
+    }
+
+    long edit(int order) {
+        return edit(view(order), RECORD_BYTES);
     }
 
     /** The account and the low half of the request number: enough to hash an order and nearly to identify it. */
@@ -44,19 +57,19 @@ final class Orders {
     }
 
     long shortName(int order) {
-        return getLong(records.view(order), ACCOUNT / 2);
+        return getLong(view(order), ACCOUNT / 2);
     }
 
-    /** The caller then places and links it. */
-    int create(int account, long request, int side, long quantity) {
+    /** The caller then places and links it. The key is only for the digest. */
+    int create(int account, long request, int side, long quantity, long key) {
         long name = shortName(account, request);
         long narrow = (request | quantity) >>> 31 == 0 ? quantity : widen(request, quantity);
         long sideAndQuantity = (long) side << Integer.SIZE | narrow;
-        int order = records.allocateUncleared();
-        long record = records.edit(order);
+        int order = allocate(RECORD_BYTES);
+        long record = edit(order);
         putLong(record, ACCOUNT / 2, name);
         putLong(record, QUANTITY / 2, sideAndQuantity);
-        records.addToDigest(name * 31 + sideAndQuantity);
+        addToDigest((name * 1_000_003 + sideAndQuantity) * 1_000_003 + key);
         return order;
     }
 
@@ -68,23 +81,20 @@ final class Orders {
     }
 
     void free(int order) {
-        int quantity = getInt(records.view(order), QUANTITY);
+        long record = edit(order);
+        int quantity = getInt(record, QUANTITY);
         if (quantity < 0) {
             wide.free(-quantity);
         }
-        records.free(order);
-    }
-
-    int size() {
-        return records.size();
+        free(order, record);
     }
 
     int account(int order) {
-        return getInt(records.view(order), ACCOUNT);
+        return getInt(view(order), ACCOUNT);
     }
 
     long request(int order) {
-        return requestAt(records.view(order));
+        return requestAt(view(order));
     }
 
     private long requestAt(long record) {
@@ -93,7 +103,7 @@ final class Orders {
     }
 
     int side(int order) {
-        return getInt(records.view(order), SIDE) & Integer.MAX_VALUE;
+        return getInt(view(order), SIDE) & Integer.MAX_VALUE;
     }
 
     int book(int order) {
@@ -101,26 +111,36 @@ final class Orders {
     }
 
     long quantity(int order) {
-        int quantity = getInt(records.view(order), QUANTITY);
+        return quantityAt(view(order));
+    }
+
+    long quantityAt(long record) {
+        int quantity = getInt(record, QUANTITY);
         return quantity < 0 ? wide.get(-quantity, WIDE_QUANTITY) : quantity;
     }
 
     void reduce(int order, long lots) {
-        int quantity = getInt(records.view(order), QUANTITY);
+        long record = edit(order);
+        int quantity = getInt(record, QUANTITY);
         if (quantity < 0) {
             wide.add(-quantity, WIDE_QUANTITY, -lots);
         } else {
-            records.add(order, QUANTITY / 2, -lots);
+            putInt(record, QUANTITY, quantity - (int) lots);
+            addToDigest(lots + ((long) order << Integer.SIZE));
         }
     }
 
     /** Where the order stands in {@link Leaves}. Zero once it is closed, and still zero while its record is free. */
     int place(int order) {
-        return getInt(records.view(order), PLACE);
+        return placeAt(view(order));
     }
 
-    void setPlace(int order, int place) {
-        putInt(records.edit(order), PLACE, place);
+    static int placeAt(long record) {
+        return getInt(record, PLACE);
+    }
+
+    static void setPlaceAt(long record, int place) {
+        putInt(record, PLACE, place);
     }
 
     boolean isOpen(int order) {
@@ -128,49 +148,59 @@ final class Orders {
     }
 
     boolean isOpenAs(int order, int account, long request) {
-        long record = records.view(order);
-        return getInt(record, PLACE) != 0 && getInt(record, ACCOUNT) == account && requestAt(record) == request;
+        long record = view(order);
+        return getLong(record, ACCOUNT / 2) == shortName(account, request)
+                && placeAt(record) != 0
+                && requestAt(record) == request;
     }
 
     /** See {@link OrderIndex}. */
     int nextInBucket(int order) {
-        return getInt(records.view(order), NEXT_IN_BUCKET);
+        return getInt(view(order), NEXT_IN_BUCKET);
     }
 
-    void setNextInBucket(int order, int next) {
-        putInt(records.edit(order), NEXT_IN_BUCKET, next);
+    static void setNextInBucketAt(long record, int next) {
+        putInt(record, NEXT_IN_BUCKET, next);
     }
 
     /** The order itself if it has this name, and otherwise the next in its bucket, with no jump to mispredict. */
     int selfOrNextInBucket(int order, long shortName) {
-        long record = records.view(order);
+        long record = view(order);
         long difference = getLong(record, ACCOUNT / 2) ^ shortName;
         int differs = (int) ((difference | -difference) >> 63);
-        return (order & ~differs) | (getInt(record, NEXT_IN_BUCKET) & differs);
+        return order ^ ((order ^ getInt(record, NEXT_IN_BUCKET)) & differs);
     }
 
     /** See {@link Owners}. */
     int older(int order) {
-        return getInt(records.view(order), OLDER);
+        return olderAt(view(order));
     }
 
     int newer(int order) {
-        return getInt(records.view(order), NEWER);
+        return newerAt(view(order));
     }
 
-    void setOlder(int order, int older) {
-        putInt(records.edit(order), OLDER, older);
+    static int olderAt(long record) {
+        return getInt(record, OLDER);
     }
 
-    void setNewer(int order, int newer) {
-        putInt(records.edit(order), NEWER, newer);
+    static int newerAt(long record) {
+        return getInt(record, NEWER);
     }
 
-    boolean isInRing(int order) {
-        return getInt(records.view(order), SIDE) < 0;
+    static void setOlderAt(long record, int older) {
+        putInt(record, OLDER, older);
     }
 
-    void setInRing(int order) {
-        putInt(records.edit(order), SIDE, side(order) | Integer.MIN_VALUE);
+    static void setNewerAt(long record, int newer) {
+        putInt(record, NEWER, newer);
+    }
+
+    static boolean isInRingAt(long record) {
+        return getInt(record, SIDE) < 0;
+    }
+
+    static void setInRingAt(long record) {
+        putInt(record, SIDE, getInt(record, SIDE) | Integer.MIN_VALUE);
     }
 }

@@ -1,33 +1,34 @@
 package io.kestrel.matching;
 
 import io.kestrel.state.HashIndex;
-import io.kestrel.state.IntArray;
 import io.kestrel.state.Memory;
 
 /**
  * Finds the orders that one account has on one instrument, oldest first. Few are ever asked for, so the work waits for
- * the question. A new order only joins the end of a pile, which it shares with other owners. When an owner is asked for,
- * its pile is sorted into a ring for each owner in it. No order is sorted twice.
+ * the question. A new order only goes on top of a pile, which it shares with other owners. When an owner is asked for,
+ * its piles are sorted into a ring for each owner in them. No order is sorted twice.
  *
- * <p>Owners whose hashes are equal share a ring, so whoever walks one checks each order.
+ * <p>As the books grow, new orders go to a table of four times as many piles. Older ones stay where they are, so an owner
+ * has a pile in each table. Owners whose hashes are equal share a ring, so whoever walks one checks each order.
  */
-final class Owners {
-    private static final int PILES = 1 << 15;
-
-    /** Odd, so that one account's orders on different books go to different piles. */
-    private static final int BOOK_STRIDE = 509;
+final class Owners extends Heads {
+    private static final int FIRST_PILES = 1 << 10;
+    private static final int ORDERS_PER_PILE = 4;
 
     private final Orders orders;
-
-    /** Each pile's oldest and newest order. Those link to the complement of their index here, and not to an order. */
-    private final IntArray pileEnds;
+    private final Effort effort;
 
     /** An owner's hash to the oldest order of its ring. */
     private final HashIndex rings;
 
-    Owners(Memory memory, Orders orders) {
+    // Where a sort has paused: on its way down a pile, or back up.
+    private int sorting;
+    private boolean rising;
+
+    Owners(Memory memory, Orders orders, Effort effort) {
+        super(memory, FIRST_PILES);
         this.orders = orders;
-        pileEnds = new IntArray(memory, 0);
+        this.effort = effort;
         rings = new HashIndex(memory);
     }
 
@@ -35,53 +36,94 @@ final class Owners {
         return HashIndex.hash(account, book);
     }
 
-    int pile(int account, int book) {
-        int pile = ((account + book * BOOK_STRIDE) & (PILES - 1)) * 2;
-        if (pile >= pileEnds.length()) {
-            pileEnds.grow(pile + 2);
+    /** The size of the last table that fits in the array. The tables lie one after another. */
+    int piles() {
+        return 1 << (Integer.numberOfTrailingZeros(Integer.highestOneBit((3 * length() + FIRST_PILES) / 4)) & ~1);
+    }
+
+    static int pile(int account, int book, int piles) {
+        int hash = account * 0x9E3779B1 + book * 0x85EBCA6B;
+        return (piles - FIRST_PILES) / 3 + (hash >>> (Integer.SIZE - Integer.numberOfTrailingZeros(piles)));
+    }
+
+    void grow() {
+        if (length() < orders.size() / ORDERS_PER_PILE) {
+            lengthen(orders.size() / ORDERS_PER_PILE);
         }
-        return pile;
     }
 
-    /** The newest order of a pile, or none. */
-    int top(int pile) {
-        int top = pileEnds.get(pile + 1);
-        return top & ~(top >> 31);
+    int newest(int pile) {
+        return first(pile);
     }
 
-    void add(int pile, int order) {
-        int top = top(pile);
-        link(top == Orders.NONE ? ~pile : top, order);
-        link(order, ~(pile + 1));
+    /** The top order's newer link is the complement of its pile. The bottom one's older link is to no order. */
+    void add(int pile, int order, long record) {
+        int top = first(pile);
+        setFirst(pile, order);
+        Orders.setOlderAt(record, top);
+        Orders.setNewerAt(record, ~pile);
+        Orders.setNewerAt(orders.edit(top), order);
     }
 
-    void remove(int order) {
-        int newer = orders.newer(order);
-        link(orders.older(order), newer);
-        if (orders.isInRing(order)) {
-            int hash = hash(orders.account(order), orders.book(order));
-            if (newer == order) {
-                rings.remove(hash, order);
-            } else {
-                rings.replace(hash, order, newer);
+    void remove(int order, long record) {
+        int older = Orders.olderAt(record);
+        int newer = Orders.newerAt(record);
+        Orders.setNewerAt(orders.edit(older), newer);
+        if (newer < 0) {
+            setFirst(~newer, older);
+        } else {
+            Orders.setOlderAt(orders.edit(newer), older);
+            if (Orders.isInRingAt(record)) {
+                leaveRing(order, newer);
             }
         }
     }
 
-    /** The start of a ring that holds all the owner's orders, or none. */
-    int oldest(int account, int book) {
-        int pile = pile(account, book);
-        for (int next = pileEnds.get(pile); next > 0; ) {
-            int order = next;
-            next = orders.newer(order);
-            addToRing(order);
+    private void leaveRing(int order, int newer) {
+        int hash = hash(orders.account(order), orders.book(order));
+        if (newer == order) {
+            rings.remove(hash, order);
+        } else {
+            rings.replace(hash, order, newer);
         }
-        link(~pile, ~(pile + 1));
+    }
+
+    /** Brings all the owner's orders into its ring. After false, for a pause, call it again before anything changes. */
+    boolean sort(int account, int book) {
+        for (int piles = FIRST_PILES, most = piles(); piles <= most; piles *= 4) {
+            int pile = pile(account, book, piles);
+            if (first(pile) != Orders.NONE && !sortPile(pile)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The start of a sorted owner's ring, or none. */
+    int oldest(int account, int book) {
         return rings.firstRecord(hash(account, book));
     }
 
-    private void addToRing(int order) {
-        orders.setInRing(order);
+    private boolean sortPile(int pile) {
+        int order = sorting == Orders.NONE ? first(pile) : sorting;
+        for (; order > 0 && !effort.isSpent(); effort.spend(1)) {
+            rising |= orders.older(order) == Orders.NONE;
+            order = rising ? addToRing(order) : orders.older(order);
+        }
+        if (order > 0) {
+            sorting = order;
+            return false;
+        }
+        sorting = Orders.NONE;
+        rising = false;
+        setFirst(pile, Orders.NONE);
+        return true;
+    }
+
+    /** Returns what was above the order in its pile. */
+    private int addToRing(int order) {
+        int above = orders.newer(order);
+        Orders.setInRingAt(orders.edit(order));
         int hash = hash(orders.account(order), orders.book(order));
         int oldest = rings.firstRecord(hash);
         if (oldest == Orders.NONE) {
@@ -91,18 +133,11 @@ final class Owners {
             link(orders.older(oldest), order);
             link(order, oldest);
         }
+        return above;
     }
 
     private void link(int older, int newer) {
-        if (older < 0) {
-            pileEnds.set(~older, newer);
-        } else {
-            orders.setNewer(older, newer);
-        }
-        if (newer < 0) {
-            pileEnds.set(~newer, older);
-        } else {
-            orders.setOlder(newer, older);
-        }
+        Orders.setNewerAt(orders.edit(older), newer);
+        Orders.setOlderAt(orders.edit(newer), older);
     }
 }

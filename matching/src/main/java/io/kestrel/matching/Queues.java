@@ -21,19 +21,20 @@ final class Queues {
     final Branches branches;
     final Depth depth;
 
-    private int batch;
+    final Effort effort = new Effort();
+
+private int stamp;
 
     Queues(Memory memory) {
         books = new Books(memory);
         orders = new Orders(memory);
         leaves = new Leaves(memory, orders);
         branches = new Branches(memory, leaves);
-        depth = new Depth(memory, orders, leaves, branches);
+        depth = new Depth(memory, orders, leaves, branches, effort);
     }
 
     /** Leaves that are looked up from now on may be given to {@link #add}, until the next batch. */
-    void beginBatch(int number) {
-        batch = number;
+    void beginBatch(long firstSequence) { stamp = Leaves.stampOf(firstSequence);
     }
 
     /** The leaf in which a new order with this key belongs, or none if the side is empty. */
@@ -45,9 +46,7 @@ final class Queues {
         return -node;
     }
 
-    int firstLeaf(int side) {
-        return firstLeafUnder(books.root(side));
-    }
+    
 
     int nextLeaf(int leaf) {
         int node = -leaf;
@@ -61,23 +60,25 @@ final class Queues {
         return NO_LEAF;
     }
 
-    /** {@code earlierLeaf} is what {@link #leafFor} gave for this key earlier in the batch, or none. */
-    void add(int side, long key, int order, int earlierLeaf) {
-        int leaf = earlierLeaf;
-        if (leaf == NO_LEAF || leaves.narrowedInBatch(leaf) == batch) {
-            leaf = leafFor(side, key);
-        }
+    /** Returns the order's place. {@code earlierLeaf} is what {@link #leafFor} gave earlier in the batch, or none. */
+    int add(int side, long key, int order, int earlierLeaf) {
+        boolean ready = earlierLeaf != NO_LEAF && leaves.isReady(earlierLeaf, key, stamp);
+        books.lowerBestBound(side, key);
+        return leaves.add(ready ? earlierLeaf : makeRoom(side, key, earlierLeaf), key, order);
+    }
+
+    private int makeRoom(int side, long key, int earlierLeaf) {
+        int leaf = earlierLeaf == NO_LEAF || leaves.isNarrowed(earlierLeaf, stamp) ? leafFor(side, key) : earlierLeaf;
         if (leaf == NO_LEAF) {
             leaf = newLeaf(side, key);
             books.setRoot(side, -leaf);
+            books.setFront(side, leaf);
         }
         depth.forget(leaf);
-        while (!leaves.add(leaf, key, order)) {
+        while (!leaves.hasRoom(leaf, key)) {
             leaf = split(side, leaf, key);
         }
-        if (key < books.bestBound(side)) {
-            books.setBestBound(side, key);
-        }
+        return leaf;
     }
 
     void reduce(int order, long lots) {
@@ -85,9 +86,8 @@ final class Queues {
         orders.reduce(order, lots);
     }
 
-    void remove(int order) {
-        int leaf = Leaves.leafAt(orders.place(order));
-        int left = takeOut(order);
+    /** {@code record} is from {@link Orders#edit}. */
+void remove(long record) { int leaf = Leaves.leafAt(Orders.placeAt(record)); int left = takeOut(record);
         // Looking at the neighbours costs cache misses, so it is done only twice as a leaf empties.
         if (left == 4 || left == 2) {
             mergeWithNeighbour(leaf);
@@ -95,10 +95,9 @@ final class Queues {
     }
 
     /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
-    int takeOut(int order) {
-        int place = orders.place(order);
+    int takeOut(long record) { int place = Orders.placeAt(record);
         int leaf = Leaves.leafAt(place);
-        orders.setPlace(order, 0);
+        Orders.setPlaceAt(record, 0);
         depth.forget(leaf);
         int left = leaves.remove(place);
         if (left == 0) {
@@ -118,7 +117,7 @@ final class Queues {
     private int newLeaf(int side, long key) {
         int leaf = leaves.create(side);
         leaves.setFloor(leaf, key);
-        leaves.setNarrowedInBatch(leaf, batch);
+        leaves.setNarrowed(leaf, stamp);
         return leaf;
     }
 
@@ -137,7 +136,7 @@ final class Queues {
         }
         int right = newLeaf(side, separator);
         leaves.move(leaf, cut, right);
-        leaves.setNarrowedInBatch(leaf, batch);
+        leaves.setNarrowed(leaf, stamp);
         if (cut == 0) {
             leaves.setFloor(leaf, key);
         }
@@ -184,7 +183,7 @@ final class Queues {
         int side = leaves.side(leaf);
         int node = -leaf;
         int parent = leaves.parent(leaf);
-        leaves.setNarrowedInBatch(leaf, batch);
+        leaves.setNarrowed(leaf, stamp);
         leaves.free(leaf);
         while (parent != Branches.NONE && branches.count(parent) == 1) {
             node = parent;
@@ -192,14 +191,14 @@ final class Queues {
             branches.free(node);
         }
         if (parent == Branches.NONE) {
-            books.setRoot(side, NO_LEAF);
-            return;
-        }
+            books.setRoot(side, NO_LEAF); books.setFront(side, NO_LEAF); return; }
         branches.remove(parent, branches.indexOf(parent, node));
         for (int root = books.root(side); root > 0 && branches.count(root) == 1; root = books.root(side)) {
             books.setRoot(side, branches.child(root, 0));
             branches.setParent(branches.child(root, 0), Branches.NONE);
-            branches.free(root);
+            branches.free(root); }
+        if (books.front(side) == leaf) {
+            books.setFront(side, firstLeafUnder(books.root(side)));
         }
     }
 }

@@ -21,7 +21,7 @@ final class ReadAhead {
 
     void front(int side) {
         int count = 0;
-        for (int leaf = queues.firstLeaf(side);
+        for (int leaf = queues.books.front(side);
                 leaf != Queues.NO_LEAF && count < STRIDE;
                 leaf = queues.nextLeaf(leaf)) {
             for (int rank = 0; rank < leaves.count(leaf); rank++) {
@@ -42,7 +42,7 @@ final class ReadAhead {
         }
         int sum = 0;
         for (int at = 0; at < count; at++) {
-            sum += leaves.touch(found[at]);
+            sum += leaves.touchKeys(found[at]);
         }
         touched = sum;
     }

@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the changes of watched books to the group's book stream, and reads their levels a page at a time. */
 final class Ticker {
-    /** A page ends with the level in which this many orders are reached. */
-    private static final int PAGE_ORDERS = 2048;
-
-    private final Queues queues;
+    private final Queues queues; private final Levels levels;
     private final Supplier<Outbox> stream;
     /** For each book, the log's time at which its watch runs out, or zero. */
     private final LongArray watchedUntilMs;
@@ -30,7 +27,7 @@ final class Ticker {
 
     /** The stream is not made until a book is watched. */
     Ticker(Memory memory, Queues queues, Supplier<Outbox> stream) {
-        this.queues = queues;
+        this.queues = queues; levels = new Levels(queues);
         this.stream = stream;
         watchedUntilMs = memory.array(0);
     }
@@ -61,10 +58,12 @@ final class Ticker {
     }
 
     /** Starts a request, and returns whether its changes are wanted. */
-    boolean begin(int book, int instrument) {
-        if (book >= watchedUntilMs.length() || watchedUntilMs.get(book) == 0) {
-            return false;
-        }
+    boolean begin(Item item) {
+ int book = item.book();
+ return book < watchedUntilMs.length() && watchedUntilMs.get(book) != 0 && isStillWatched(book, item.instrument);
+ }
+
+ private boolean isStillWatched(int book, int instrument) {
         change.instrument = instrument;
         if (timeMs <= watchedUntilMs.get(book)) {
             return true;
@@ -82,43 +81,10 @@ final class Ticker {
         write(kind, Books.isBuy(side), Books.price(side, key), lots);
     }
 
-    /** Changes nothing, since it runs on the leader alone. */
     BookCall.Page levels(BookCall.GetLevels query) {
-        List<BookCall.Level> levels = new ArrayList<>();
-        int book = queues.books.find(query.instrument());
-        if (book == Pool.NONE) {
-            return page(levels, false);
-        }
-        int side = Books.side(book, query.buy());
-        long after = query.afterPrice() == 0 ? Queues.FRONT : Books.key(side, query.afterPrice());
-        Leaves leaves = queues.leaves;
-        int leaf = queues.leafFor(side, after);
-        int rank = leaf == Queues.NO_LEAF ? 0 : leaves.rankFor(leaf, after);
-        for (int walked = 0; ; ) {
-            long key = Books.NO_KEY;
-            long high = 0;
-            long low = 0;
-            while (leaf != Queues.NO_LEAF) {
-                if (rank == leaves.count(leaf)) {
-                    leaf = queues.nextLeaf(leaf);
-                    rank = 0;
-                } else if (key == Books.NO_KEY || key == leaves.key(leaf, rank)) {
-                    key = leaves.key(leaf, rank);
-                    low += queues.orders.quantity(leaves.order(leaf, rank++));
-                    high += low >>> 63;
-                    low &= Long.MAX_VALUE;
-                    walked++;
-                } else {
-                    break;
-                }
-            }
-            if (key != Books.NO_KEY) {
-                levels.add(new BookCall.Level(Books.price(side, key), high, low));
-            }
-            if (leaf == Queues.NO_LEAF || walked >= PAGE_ORDERS) {
-                return page(levels, leaf != Queues.NO_LEAF);
-            }
-        }
+        List<BookCall.Level> found = new ArrayList<>();
+        boolean more = levels.read(query, found);
+        return page(found, more);
     }
 
     private BookCall.Page page(List<BookCall.Level> levels, boolean more) {

@@ -1,4 +1,5 @@
 package io.kestrel.matching;
+import java.math.BigInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,19 @@ class TickerTest {
         book.endPage(stale);
         assertThat(book.beginPage()).isEqualTo(query);
         assertThat(book.size()).isZero();
+    }
+
+    @Example
+    void aVeryCrowdedPriceIsAddedUpOverSeveralPages() {
+        venue.apply(venue.machine, LongStream.rangeClosed(1, 100_000).mapToObj(TickerTest::bid).toList());
+        Book book = new Book(1);
+        int pages = 0;
+        for (; !book.isWhole(); pages++) {
+            book.endPage(BookCall.Page.CODEC.decode(venue.machine.onQuery(BookCall.CODEC.encode(book.beginPage()))));
+        }
+
+        assertThat(book.levels(true)).containsOnlyKeys(10L).containsValue(BigInteger.valueOf(100_000));
+        assertThat(pages).isBetween(4, 10);
     }
 
     @Example

@@ -16,15 +16,18 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** A matching machine with its outputs kept in memory, beside the reference matcher. */
-final class Venue {
+final class Venue { private static final int[] SLICES = {40, Effort.SLICE, 1, 300};
+
+
     private final Map<String, MemoryOutbox> outboxes = new HashMap<>();
     final ReferenceMatcher reference = new ReferenceMatcher();
-    private long sequence;
+    private long sequence; private int machines;
 
     MatchingMachine machine = newMachine();
 
+    /** Each pauses at other places than the last, which must change nothing. */
     MatchingMachine newMachine() {
-        return new MatchingMachine(1, name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()));
+        return new MatchingMachine(1, name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()), SLICES[machines++ % SLICES.length]);
     }
 
     long lastResultId() {
@@ -55,6 +58,7 @@ final class Venue {
 
     List<String> apply(MatchingMachine target, List<Request> requests) {
         target.onBlock("orders-1-1", block(requests), 0);
+while (target.isPaused()) { target.resume(); }
         return drain("results-1", message -> describe(new Result().read(message)));
     }
 

@@ -101,7 +101,7 @@ public final class Node implements Link.Listener {
     public NodeStatus status() {
         return replica.status(
                 routes.intakeTrouble(),
-                parts.host().digest(),
+                parts.host().isPaused() ? NodeStatus.NO_DIGEST : parts.host().digest(),
                 routes.outputs(),
                 parts.host().inputs());
     }

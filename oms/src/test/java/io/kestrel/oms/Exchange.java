@@ -52,7 +52,9 @@ final class Exchange {
     long match(TestOms oms, int matchingGroup, int limit) {
         String name = Streams.orders(oms.group, matchingGroup);
         Block block = next(name, oms.stream(name), limit);
-        matchers.get(matchingGroup - 1).onBlock(name, block, 0);
+        MatchingMachine matcher = matchers.get(matchingGroup - 1);
+matcher.onBlock(name, block, 0);
+while (matcher.isPaused()) { matcher.resume(); }
         delivered.put(name, block.last().id());
         return block.count();
     }

@@ -20,7 +20,7 @@ public sealed interface BookCall {
     @Tag(121)
     record GetLevels(int instrument, boolean buy, long afterPrice) implements BookCall {}
 
-    /** Whole levels, best first, as they stood when the group's book stream ended at {@code streamId}. */
+    /** Whole levels, best first, as they stood when the group's book stream ended at {@code streamId}. With no levels and {@code more}, ask again: a very crowded price is still being added up. */
     record Page(long streamId, List<Level> levels, boolean more) {
         public static final Codec<Page> CODEC = Codec.of(Page.class);
     }

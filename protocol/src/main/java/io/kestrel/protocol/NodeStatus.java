@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param role leader, follower, candidate or recovering
  * @param waitingFor why the node cannot vote or its group has no leader; empty if all is well
- * @param digest a checksum of state and output at {@code appliedIndex}
+ * @param digest a checksum of state and output at {@code appliedIndex}, or {@link #NO_DIGEST}
  */
 public record NodeStatus(
         String name,
@@ -23,6 +23,10 @@ public record NodeStatus(
         long digest,
         List<Output> outputs,
         List<Input> inputs) {
+
+/** The entry at {@code appliedIndex} is so much work that it is still being applied. */
+public static final long NO_DIGEST = 0;
+
 
     /**
      * A stream in this node's buffer. Only a leader knows {@code publishedId} and {@code consumedId}.

@@ -57,7 +57,10 @@ final class Applier {
         if (replica.installer.isBusy()) {
             return false;
         }
-        for (int budget = BYTES_PER_CYCLE; budget > 0 && appliedIndex < commitIndex; ) {
+        if (machine.isPaused()) {
+ machine.resume();
+}
+for (int budget = BYTES_PER_CYCLE; budget > 0 && appliedIndex < commitIndex && !machine.isPaused(); ) {
             Entry entry = log.entry(++appliedIndex);
             budget -= entry.size();
             timeMs = entry.timeMs();
@@ -69,12 +72,11 @@ final class Applier {
                 replica.peers.broadcast(new PeerMessage.Digest(appliedIndex, digest));
             }
         }
-        return appliedIndex < commitIndex;
+        return appliedIndex < commitIndex || machine.isPaused();
     }
 
     /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
-    void tidy(long neededAfter) {
-        if (replica.installer.isBusy()) {
+    void tidy(long neededAfter) { if (replica.installer.isBusy() || machine.isPaused()) {
             return;
         }
         long everyBytes = replica.settings.snapshotEveryBytes();

@@ -9,6 +9,17 @@ public interface StateMachine {
     /** Applies a committed command, whose bytes are valid only during the call. */
     void apply(long index, long timeMs, DirectBuffer command);
 
+    /**
+     * Whether the last command is unfinished, because it was too much work for one turn of the loop. Until it is finished
+     * no other is applied, and no digest or image is taken.
+     */
+    default boolean isPaused() {
+        return false;
+    }
+
+    /** Does the next millisecond or so of a paused command. */
+    default void resume() {}
+
     /** Equal on all replicas that have applied the same commands. */
     long digest();
 

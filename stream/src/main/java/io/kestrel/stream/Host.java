@@ -91,7 +91,13 @@ public final class Host implements StateMachine {
     }
 
     @Override
-    public long digest() {
+public boolean isPaused() { return machine.isPaused(); }
+
+@Override
+public void resume() { machine.resume(); }
+
+@Override
+public long digest() {
         return 31 * machine.digest() + Positions.ENVELOPE.seal(positions()).getInt(0);
     }
 

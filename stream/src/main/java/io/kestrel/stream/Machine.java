@@ -28,6 +28,17 @@ public interface Machine {
     boolean onBlock(String stream, Block block, long timeMs);
 
     /**
+     * Whether the last input is unfinished, because it was too much work for one turn of the loop. Until it is finished
+     * the machine gets only {@link #resume}, queries and {@link #vet}.
+     */
+    default boolean isPaused() {
+        return false;
+    }
+
+    /** Does the next millisecond or so of a paused input. */
+    default void resume() {}
+
+    /**
      * Takes what concerns this group of the next range of a stream on the bus.
      *
      * @return null, or why it was not taken, having changed nothing

@@ -30,8 +30,7 @@ public enum BookCase {
         this.flow = flow;
     }
 
-    public BookTrial trial(int resting, int requests) {
-        Flows flows = new Flows(resting, requests);
+    public BookTrial trial(int resting, int requests, int blockRequests) { Flows flows = new Flows(resting, requests, blockRequests);
         flow.accept(flows);
         return flows.trial;
     }

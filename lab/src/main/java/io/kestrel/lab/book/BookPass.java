@@ -27,7 +27,7 @@ import org.agrona.DirectBuffer;
  */
 public final class BookPass {
     private static final String INPUT = Streams.orders(1, 1);
-    private static final int CHUNK_BYTES = 64 * 1024;
+    private static final int CHUNK_BYTES = 64 * 1024; private static final int EVICTING_BYTES = 2 << 20; private static final int LINE_INTS = 16;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Resting orders and the memory that the books occupy. */
@@ -37,7 +37,8 @@ public final class BookPass {
         }
     }
 
-    public record Timing(long requests, long results, long totalNs, long worstBlockNs, long heapBytes) {
+    /** A step is a block, or one slice of a block that pauses. */
+public record Timing(long requests, long results, long totalNs, long worstStepNs, long heapBytes) {
         public double millionsPerSecond() {
             return requests * 1e3 / totalNs;
         }
@@ -54,11 +55,17 @@ public final class BookPass {
             stream ->
                     stream.equals(Streams.results(1)) ? results : stream.equals(Streams.book(1)) ? changes : receipts);
 
-    private long copyingNs;
+    private int[] evicting = new int[0];
+private long copyingNs;
     private long worstCopyNs;
 
     public Size size() {
         return new Size(machine.restingOrders(), machine.stateBytes());
+    }
+
+    /** Has other work fill the core's caches between blocks, untimed, as it does in a cluster. */
+    public void runCold() {
+        evicting = new int[EVICTING_BYTES / Integer.BYTES];
     }
 
     /** Has the first instruments write market data. */
@@ -78,9 +85,8 @@ public final class BookPass {
                 DirectBuffer reply = machine.onQuery(query);
                 worstNs = Math.max(worstNs, System.nanoTime() - startNs);
                 BookCall.Page page = BookCall.Page.CODEC.decode(reply);
-                after = page.more()
-                        ? page.levels().get(page.levels().size() - 1).price()
-                        : -1;
+                for (BookCall.Level level : page.levels()) { after = level.price(); }
+after = page.more() ? after : -1;
             }
         }
         return worstNs;
@@ -133,21 +139,35 @@ public final class BookPass {
         long totalNs = 0;
         long worstNs = 0;
         for (Block block : blocks) {
-            long startNs = System.nanoTime();
-            machine.onBlock(INPUT, block, 0);
-            long tookNs = System.nanoTime() - startNs;
-            totalNs += tookNs;
-            worstNs = Math.max(worstNs, tookNs);
+            for (int at = 0; at < evicting.length; at += LINE_INTS) {
+                evicting[at]++;
+            }
+            do {
+                long tookNs = step(block);
+                totalNs += tookNs;
+                worstNs = Math.max(worstNs, tookNs);
+            } while (machine.isPaused());
             requests += block.count();
-            results.clear();
-            receipts.clear();
-            changes.clear();
             if (!goOn.getAsBoolean()) {
                 break;
             }
         }
         long heapBytes = THREADS.getCurrentThreadAllocatedBytes() - heapBefore;
         return new Timing(requests, results.lastId() - resultsBefore, totalNs, worstNs, heapBytes);
+    }
+
+    private long step(Block block) {
+        long startNs = System.nanoTime();
+        if (machine.isPaused()) {
+            machine.resume();
+        } else {
+            machine.onBlock(INPUT, block, 0);
+        }
+        long tookNs = System.nanoTime() - startNs;
+        results.clear();
+        receipts.clear();
+        changes.clear();
+        return tookNs;
     }
 
     private boolean copyChunk(Image image, ByteBuffer chunk, FileChannel out) {

@@ -5,12 +5,14 @@ import io.kestrel.protocol.Request;
 
 /** The requests that fill the books, and those that are then timed. */
 public record BookTrial(Script setup, Script timed) {
-    public static BookTrial of(Tape tape, int untimedRows) {
+    BookTrial(int blockRequests) { this(new Script(blockRequests), new Script(blockRequests)); }
+
+public static BookTrial of(Tape tape, int untimedRows, int blockRequests) {
         if (untimedRows < 0 || untimedRows >= tape.rows()) {
             throw new IllegalArgumentException(
                     "cannot preload " + untimedRows + " of the tape's " + tape.rows() + " rows and have some to time");
         }
-        BookTrial trial = new BookTrial(new Script(), new Script());
+        BookTrial trial = new BookTrial(blockRequests);
         Request request = new Request();
         for (int row = 0; row < tape.rows(); row++) {
             (row < untimedRows ? trial.setup : trial.timed).add(tape.get(row, request));

@@ -15,21 +15,21 @@ final class Flows {
     private static final int MID_PRICE = 50_000;
     private static final int TAKER = ACCOUNTS + 1;
 
-    final BookTrial trial = new BookTrial(new Script(), new Script());
+    final BookTrial trial;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final int[] lastNumbers = new int[TAKER + 1];
     private final Request request = new Request();
     private final int resting;
     private final int requests;
-    private Script script = trial.setup();
+    private Script script;
 
     // By slot, the order that was last put there.
     private final int[] accounts;
     private final int[] numbers;
     private final int[] instruments;
 
-    Flows(int resting, int requests) {
+    Flows(int resting, int requests, int blockRequests) { trial = new BookTrial(blockRequests); script = trial.setup();
         this.resting = resting;
         this.requests = requests;
         accounts = new int[resting];

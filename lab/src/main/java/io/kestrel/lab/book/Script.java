@@ -2,6 +2,7 @@ package io.kestrel.lab.book;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
@@ -9,16 +10,19 @@ import java.util.List;
 
 /** Requests encoded ahead of time, in blocks as order management sends them. */
 public final class Script {
-    private static final int BLOCK_REQUESTS = 256;
-
+    private final int blockRequests;
     private final List<Block> blocks = new ArrayList<>();
     private final Writer pending = new Writer();
     private int pendingRequests;
 
+    public Script(int blockRequests) {
+        this.blockRequests = blockRequests;
+    }
+
     public void add(Request request) {
         request.write(pending.beginMessage());
         pending.endMessage();
-        if (++pendingRequests == BLOCK_REQUESTS) {
+        if (++pendingRequests == blockRequests) {
             endBlock();
         }
     }
@@ -28,6 +32,15 @@ public final class Script {
             endBlock();
         }
         return blocks;
+    }
+
+    static List<Request> requestsOf(Block block) {
+        List<Request> requests = new ArrayList<>();
+        Reader message = new Reader();
+        for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
+            requests.add(new Request().read(message));
+        }
+        return requests;
     }
 
     private void endBlock() {

@@ -23,7 +23,7 @@ class BookCaseTest {
 
     @Test
     void aSnapshotIsTakenWhileTradingAndChecked(@TempDir Path folder) throws IOException {
-        BookTrial trial = BookCase.STEADY.trial(20_000, 50_000);
+        BookTrial trial = BookCase.STEADY.trial(20_000, 50_000, 256);
         BookPass pass = new BookPass();
         pass.play(trial.setup());
 
@@ -32,9 +32,21 @@ class BookCaseTest {
         assertThat(taken.during().requests()).isBetween(1000L, 49_000L);
     }
 
+    @Test
+    void everyCaseGivesTheReferenceResultsWhenItNeedsManySlices() {
+        for (BookCase flow : BookCase.values()) {
+            BookTrial trial = flow.trial(30_000, 300, 100);
+            BookPass pass = new BookPass();
+            pass.play(trial.setup());
+            pass.play(trial.timed());
+
+            assertThat(new Expected(pass.checksum(), new BareTrial(trial).play().checksum())).as("%s", flow).isEqualTo(Expected.of(trial));
+        }
+    }
+
     /** The timed results, and the orders left. */
     private static long[] play(BookCase flow) {
-        BookTrial trial = flow.trial(1000, 600);
+        BookTrial trial = flow.trial(1000, 600, 256);
         BookPass pass = new BookPass();
         pass.play(trial.setup());
         return new long[] {pass.play(trial.timed()).results(), pass.size().orders()};

@@ -1,0 +1,32 @@
+package io.kestrel.lab.book;
+
+import io.kestrel.matching.BareBooks;
+import io.kestrel.matching.MemoryOutbox;
+import io.kestrel.matching.ReferenceMatcher;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import java.util.List;
+
+/** The checksums of a trial's results by the reference matcher: encoded, and as {@link BareBooks} sums them. */
+public record Expected(int checksum, long bareChecksum) {
+    public static Expected of(BookTrial trial) {
+        ReferenceMatcher reference = new ReferenceMatcher();
+        MemoryOutbox results = new MemoryOutbox();
+        long sequence = 0;
+        long bareChecksum = 0;
+        for (Script script : List.of(trial.setup(), trial.timed())) {
+            for (Block block : script.blocks()) {
+                for (Request request : Script.requestsOf(block)) {
+                    for (Result result : reference.apply(++sequence, request)) {
+                        result.write(results.begin());
+                        results.end();
+                        bareChecksum = BareBooks.extend(bareChecksum, result);
+                    }
+                }
+                results.clear();
+            }
+        }
+        return new Expected(results.last().checksum(), bareChecksum);
+    }
+}

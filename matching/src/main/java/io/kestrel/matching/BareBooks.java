@@ -1,0 +1,94 @@
+package io.kestrel.matching;
+
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.state.Memory;
+
+/** The books with no decoding, encoding or streams, for timing them as other order books are timed. */
+public final class BareBooks {
+    public static final int ROW_LONGS = 5;
+
+    private final Memory memory = new Memory(0);
+    private final Batch batch = new Batch();
+    private final Queues queues = new Queues(memory);
+    private final Matcher matcher =
+            new Matcher(memory, batch, queues, new Ticker(memory, queues, MemoryOutbox::new), this::consume);
+    private long sequence;
+    private long results;
+    private long checksum;
+
+    /** Puts a request in the form that {@link #apply} takes. Its instrument must be below 2^24. */
+    public static void pack(Request request, long[] rows, int row) {
+        int at = row * ROW_LONGS;
+        rows[at] = (long) request.account << Integer.SIZE | (long) request.instrument << Byte.SIZE | Item.head(request);
+        rows[at + 1] = request.number;
+        rows[at + 2] = request.price;
+        rows[at + 3] = request.quantity;
+        rows[at + 4] = request.target;
+    }
+
+    /** What {@link #checksum} becomes with one more result. */
+    public static long extend(long checksum, Result result) {
+        return extend(checksum, result.sequence, result.request, result.quantity, result.makerAccount, result.price);
+    }
+
+    private static long extend(long checksum, long sequence, long request, long lots, long maker, long price) {
+        return checksum * 31 + price * lots + lots + maker + sequence * request;
+    }
+
+    public void apply(long[] rows) {
+        for (int at = 0; at < rows.length; ) {
+            at = fill(rows, at);
+            matcher.begin();
+            do {
+                queues.effort.allow(Effort.SLICE);
+            } while (!matcher.run());
+        }
+    }
+
+    private int fill(long[] rows, int from) {
+        int size = Math.min(Batch.CAPACITY, (rows.length - from) / ROW_LONGS);
+        for (int row = 0; row < size; row++) {
+            int at = from + row * ROW_LONGS;
+            Item item = batch.items[row];
+            item.sequence = sequence + row + 1;
+            item.setHead((int) rows[at]);
+            item.instrument = (int) rows[at] >>> Byte.SIZE;
+            item.account = (int) (rows[at] >>> Integer.SIZE);
+            item.number = rows[at + 1];
+            item.price = rows[at + 2];
+            item.quantity = rows[at + 3];
+            item.target = rows[at + 4];
+        }
+        sequence += size;
+        batch.size = size;
+        return from + size * ROW_LONGS;
+    }
+
+    private void consume(Outcomes.Outcome[] outcomes, int count, Item[] items) {
+        long sum = checksum;
+        for (int at = 0; at < count; at++) {
+            Outcomes.Outcome outcome = outcomes[at];
+            long fill = (outcome.kind ^ Outcomes.FILL) - 1 >> 31;
+            sum = extend(sum, items[outcome.item].sequence, outcome.request, outcome.quantity, outcome.makerAccount & fill, outcome.price & fill);
+        }
+        checksum = sum;
+        results += count;
+    }
+
+    public long results() {
+        return results;
+    }
+
+    public long checksum() {
+        return checksum;
+    }
+
+    public int restingOrders() {
+        return queues.orders.size();
+    }
+
+    public long stateBytes() {
+        return memory.bytes();
+    }
+}

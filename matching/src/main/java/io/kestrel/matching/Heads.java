@@ -1,0 +1,31 @@
+package io.kestrel.matching;
+
+import io.kestrel.state.Memory;
+import io.kestrel.state.Slab;
+import static io.kestrel.state.Fields.getInt;
+import static io.kestrel.state.Fields.putInt;
+
+/** The heads of many lists. */
+class Heads extends Slab {
+    Heads(Memory memory, int length) {
+        super(memory, length * Integer.BYTES);
+    }
+
+    /** Always even. */
+    final int length() {
+        return (int) (lengthBytes() >>> 2);
+    }
+
+    final int first(int list) {
+        return getInt(base(), list);
+    }
+
+    final void setFirst(int list, int order) {
+        putInt(edit(base() + (long) list * Integer.BYTES, Integer.BYTES), 0, order);
+    }
+
+    /** New lists are empty. */
+    final void lengthen(int minLength) {
+        growBytes((long) minLength * Integer.BYTES);
+    }
+}
