@@ -1,11 +1,10 @@
 package io.kestrel.cli;
-import io.kestrel.lab.book.BareTrial;
-import io.kestrel.lab.book.Expected;
-import java.util.function.ToLongFunction;
 
+import io.kestrel.lab.book.BareTrial;
 import io.kestrel.lab.book.BookCase;
 import io.kestrel.lab.book.BookPass;
 import io.kestrel.lab.book.BookTrial;
+import io.kestrel.lab.book.Expected;
 import io.kestrel.lab.tape.TapeFile;
 import io.kestrel.protocol.Instrument;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "bench-book", description = "Time the order books alone, on one thread.", showDefaultValues = true)
 final class BenchBookCommand implements Callable<Integer> {
-    private static final int MAX_REQUESTS = 100_000_000; private static final int MAX_BLOCK = 100_000;
+    private static final int MAX_REQUESTS = 100_000_000;
+    private static final int MAX_BLOCK = 100_000;
 
     @Option(names = "--case", description = "The generated flow: ${COMPLETION-CANDIDATES}.")
     BookCase flow = BookCase.STEADY;
@@ -52,7 +53,9 @@ final class BenchBookCommand implements Callable<Integer> {
     @Option(names = "--cold", description = "Empty the core's caches before each timed block.")
     boolean cold;
 
-    @Option(names = "--bare", description = "Leave out decoding and encoding. Not with --cold, --snapshot or --watched.")
+    @Option(
+            names = "--bare",
+            description = "Leave out decoding and encoding. Not with --cold, --snapshot or --watched.")
     boolean bare;
 
     @Option(names = "--check", description = "Compare the results with the reference matcher's, which is slow.")
@@ -60,7 +63,8 @@ final class BenchBookCommand implements Callable<Integer> {
 
     private @Nullable Expected expected;
 
-    @Spec CommandSpec spec;
+    @Spec
+    CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
@@ -73,9 +77,11 @@ final class BenchBookCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--bare does not go with --cold, --snapshot or --watched");
         }
         if (check && snapshot) {
-            throw new IllegalArgumentException("--check does not go with --snapshot, which stops when its image is whole");
+            throw new IllegalArgumentException(
+                    "--check does not go with --snapshot, which stops when its image is whole");
         }
-        BookTrial trial = tape == null ? flow.trial(resting, requests, block) : BookTrial.of(TapeFile.read(tape), resting, block);
+        BookTrial trial =
+                tape == null ? flow.trial(resting, requests, block) : BookTrial.of(TapeFile.read(tape), resting, block);
         expected = check ? Expected.of(trial) : null;
         BareTrial decoded = bare ? new BareTrial(trial) : null;
         double[] rates = new double[repeats];
@@ -97,7 +103,14 @@ final class BenchBookCommand implements Callable<Integer> {
 
     private double barePass(String name, BareTrial trial) {
         BareTrial.Pass pass = trial.play();
-        print(String.format(Locale.ROOT, "%s: %.2f M requests/s, %d results, resting %d, bytes/order %.1f", name, pass.millionsPerSecond(), pass.results(), pass.after().orders(), pass.after().bytesPerOrder()));
+        print(String.format(
+                Locale.ROOT,
+                "%s: %.2f M requests/s, %d results, resting %d, bytes/order %.1f",
+                name,
+                pass.millionsPerSecond(),
+                pass.results(),
+                pass.after().orders(),
+                pass.after().bytesPerOrder()));
         requireExpected(pass.checksum(), Expected::bareChecksum);
         return pass.millionsPerSecond();
     }
@@ -111,7 +124,10 @@ final class BenchBookCommand implements Callable<Integer> {
     private double pass(String name, BookTrial trial) throws IOException {
         BookPass pass = new BookPass();
         BookPass.Timing loading = pass.play(trial.setup());
-        pass.watch(watched); if (cold) { pass.runCold(); }
+        pass.watch(watched);
+        if (cold) {
+            pass.runCold();
+        }
         BookPass.Size before = pass.size();
         BookPass.Timing timing = snapshot ? playThroughSnapshot(pass, trial) : pass.play(trial.timed());
         BookPass.Size after = pass.size();
@@ -132,7 +148,8 @@ final class BenchBookCommand implements Callable<Integer> {
                 after.bytesPerOrder(),
                 (double) timing.heapBytes() / timing.requests()));
         requireExpected(pass.checksum(), Expected::checksum);
-if (watched > 0) { print(String.format(Locale.ROOT, "levels of instrument 1: worst page %.2f ms", pass.worstPageNs() / 1e6));
+        if (watched > 0) {
+            print(String.format(Locale.ROOT, "levels of instrument 1: worst page %.2f ms", pass.worstPageNs() / 1e6));
         }
         return timing.millionsPerSecond();
     }

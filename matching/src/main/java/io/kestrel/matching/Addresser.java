@@ -50,9 +50,14 @@ final class Addresser {
     }
 
     /** Any of these may become a maker. */
-void noteAccounts(Batch batch) { for (int at = 0; named && at < batch.size; at++) { note(batch.items[at].account); } }
+    void noteAccounts(Batch batch) {
+        for (int at = 0; named && at < batch.size; at++) {
+            note(batch.items[at].account);
+        }
+    }
 
-private void note(int account) { if (groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
+    private void note(int account) {
+        if (groupOf(account) != group && account <= AccountRange.MAX_ACCOUNT) {
             long change = (long) group - groupOf(account);
             accountGroups.grow(account / ACCOUNTS_PER_WORD + 1);
             accountGroups.add(account / ACCOUNTS_PER_WORD, change << shiftOf(account));

@@ -69,8 +69,14 @@ public final class BareBooks {
         long sum = checksum;
         for (int at = 0; at < count; at++) {
             Outcomes.Outcome outcome = outcomes[at];
-            long fill = (outcome.kind ^ Outcomes.FILL) - 1 >> 31;
-            sum = extend(sum, items[outcome.item].sequence, outcome.request, outcome.quantity, outcome.makerAccount & fill, outcome.price & fill);
+            long fill = ((outcome.kind ^ Outcomes.FILL) - 1L) >> 63;
+            sum = extend(
+                    sum,
+                    items[outcome.item].sequence,
+                    outcome.request,
+                    outcome.quantity,
+                    outcome.makerAccount & fill,
+                    outcome.price & fill);
         }
         checksum = sum;
         results += count;

@@ -1,13 +1,13 @@
 package io.kestrel.matching;
-import io.kestrel.state.Slab;
+
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Slab;
 import io.kestrel.state.Table;
 import java.util.Arrays;
 
@@ -28,13 +28,13 @@ final class Books extends Slab {
     private static final int BEST_BOUND = 1;
 
     private final Table books;
-    
 
     /** A cache of {@link #books} for small instrument numbers. */
     private int[] smallBooks = new int[0];
 
     Books(Memory memory) {
-        super(memory, 0); books = new Table(memory, 0);
+        super(memory, 0);
+        books = new Table(memory, 0);
     }
 
     int book(int instrument) {

@@ -1,5 +1,4 @@
 package io.kestrel.matching;
-import io.kestrel.state.Slab;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
@@ -8,6 +7,7 @@ import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Slab;
 
 /**
  * The inner nodes of a side's tree. A child is a branch, or minus a leaf. The separator between two children is at
@@ -26,11 +26,12 @@ final class Branches extends Slab {
 
     private static final int RECORD_BYTES = 192;
 
-
     private final Leaves leaves;
 
     Branches(Memory memory, Leaves leaves) {
-        super(memory, RECORD_BYTES); this.leaves = leaves; }
+        super(memory, RECORD_BYTES);
+        this.leaves = leaves;
+    }
 
     private long view(int branch) {
         return base() + (long) branch * RECORD_BYTES;
@@ -41,8 +42,11 @@ final class Branches extends Slab {
     }
 
     int create(int firstChild) {
-        int branch = allocate(RECORD_BYTES); long record = edit(branch);
- for (int word = 0; word < FANOUT; word++) { putLong(record, word, 0); }
+        int branch = allocate(RECORD_BYTES);
+        long record = edit(branch);
+        for (int word = 0; word < FANOUT; word++) {
+            putLong(record, word, 0);
+        }
         putInt(record, COUNT, 1);
         putInt(record, CHILDREN, firstChild);
         setParent(firstChild, branch);
@@ -154,6 +158,8 @@ final class Branches extends Slab {
         putInt(edit(branch), COUNT, count(branch) | (summed ? SUMMED : 0));
     }
 
-    int touch(int branch) { long record = view(branch); return getInt(record, 0) + getInt(record, CHILDREN / 2) + getInt(record, CHILDREN);
+    int touch(int branch) {
+        long record = view(branch);
+        return getInt(record, 0) + getInt(record, CHILDREN / 2) + getInt(record, CHILDREN);
     }
 }

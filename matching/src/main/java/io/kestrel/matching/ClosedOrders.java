@@ -1,7 +1,5 @@
 package io.kestrel.matching;
 
-
-
 /**
  * Orders that have left the books but are still indexed, because nothing has looked up their buckets. Releasing many at
  * once lets those cache misses overlap. None is left between batches.

@@ -1,12 +1,10 @@
 package io.kestrel.matching;
-import io.kestrel.state.Slab;
-import static io.kestrel.state.Fields.getInt;
+
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
+import io.kestrel.state.Slab;
 
 /**
  * How many lots stand ahead of a position on a side. A node's total is worked out when it is asked for and kept until
@@ -19,7 +17,9 @@ final class Depth {
     private final Orders orders;
     private final Leaves leaves;
     private final Branches branches;
-    private final Effort effort; private final Totals leafTotals; private final Totals branchTotals;
+    private final Effort effort;
+    private final Totals leafTotals;
+    private final Totals branchTotals;
 
     /** Outside the digest, because a leader works some out for its queries. */
     private static final class Totals extends Slab {
@@ -37,7 +37,8 @@ final class Depth {
         }
     }
 
-    Depth(Memory memory, Orders orders, Leaves leaves, Branches branches, Effort effort) { this.effort = effort;
+    Depth(Memory memory, Orders orders, Leaves leaves, Branches branches, Effort effort) {
+        this.effort = effort;
         this.orders = orders;
         this.leaves = leaves;
         this.branches = branches;
@@ -72,9 +73,11 @@ final class Depth {
     long total(int node, long enough) {
         if (node < 0) {
             if (!leaves.isSummed(-node)) {
-                if (effort.isSpent()) { return enough; }
-effort.spend(Leaves.SLOTS);
-leafTotals.set(-node, sumOrders(-node, leaves.count(-node)));
+                if (effort.isSpent()) {
+                    return enough;
+                }
+                effort.spend(Leaves.SLOTS);
+                leafTotals.set(-node, sumOrders(-node, leaves.count(-node)));
                 leaves.setSummed(-node, true);
             }
             return leafTotals.get(-node);

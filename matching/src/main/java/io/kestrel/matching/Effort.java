@@ -1,7 +1,5 @@
 package io.kestrel.matching;
 
-
-
 /** How many more orders may be visited before the loop must have its turn. Where work pauses never changes a result. */
 final class Effort {
     /** About a millisecond. */

@@ -1,6 +1,5 @@
 package io.kestrel.matching;
 
-import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 
@@ -14,11 +13,14 @@ final class FillOrKill {
 
     private static final int REMEMBERED_BLOCKERS = 64;
 
-    enum Verdict { FILL, KILL,
-/** The effort is spent. Ask again before anything changes. */
-PAUSED }
+    enum Verdict {
+        FILL,
+        KILL,
+        /** The effort is spent. Ask again before anything changes. */
+        PAUSED
+    }
 
-private final Queues queues;
+    private final Queues queues;
     private final Orders orders;
     private final Leaves leaves;
     private final Owners owners;
@@ -33,8 +35,8 @@ private final Queues queues;
     private int leaf;
     private long lotsMissing;
 
-/** The next of the account's orders to check, while a search is paused. */
-private int own;
+    /** The next of the account's orders to check, while a search is paused. */
+    private int own;
 
     FillOrKill(Memory memory, Queues queues, Owners owners) {
         this.queues = queues;
@@ -54,7 +56,8 @@ private int own;
                 return lotsMissing <= 0 ? Verdict.FILL : Verdict.KILL;
             }
             int last = queues.leafFor(side, limit);
-            boolean killed = !queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity) || blocks((int) blockers.get(hint));
+            boolean killed = !queues.depth.hasAhead(last, leaves.rankFor(last, limit), quantity)
+                    || blocks((int) blockers.get(hint));
             if (queues.effort.isSpent() || (!killed && !owners.sort(account, book))) {
                 return Verdict.PAUSED;
             }

@@ -1,9 +1,10 @@
 package io.kestrel.matching;
 
-import io.kestrel.state.Memory;
-import io.kestrel.state.Slab;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.putInt;
+
+import io.kestrel.state.Memory;
+import io.kestrel.state.Slab;
 
 /** The heads of many lists. */
 class Heads extends Slab {

@@ -1,5 +1,4 @@
 package io.kestrel.matching;
-import io.kestrel.state.Slab;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
@@ -7,7 +6,7 @@ import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
-import io.kestrel.state.Pool;
+import io.kestrel.state.Slab;
 
 /**
  * The bottom nodes of a side's tree: up to 13 orders in priority order, in two cache lines. Entries never move within a
@@ -26,11 +25,11 @@ final class Leaves extends Slab {
     private static final int ORDERS = 16;
     private static final int PARENT = 29;
     private static final int SIDE = 30;
-    
-private static final int RECORD_BYTES = 128;
 
-/** As an unsigned number it is above the low bits of every key. */
-private static final int FREE = Integer.MIN_VALUE;
+    private static final int RECORD_BYTES = 128;
+
+    /** As an unsigned number it is above the low bits of every key. */
+    private static final int FREE = Integer.MIN_VALUE;
 
     private static final int LOW_BITS = 31;
     private static final int COUNT_SHIFT = 4 * SLOTS;
@@ -39,13 +38,14 @@ private static final int FREE = Integer.MIN_VALUE;
     private static final long EACH_RANK = 0x1111111111111L;
     private static final long SUMMED = 1L << 56;
     private static final int STAMP_SHIFT = 57;
-private static final long INT_SIGNS = 0x8000000080000000L;
+    private static final long INT_SIGNS = 0x8000000080000000L;
 
-    
     private final Orders orders;
 
     Leaves(Memory memory, Orders orders) {
-        super(memory, RECORD_BYTES); this.orders = orders; }
+        super(memory, RECORD_BYTES);
+        this.orders = orders;
+    }
 
     private long view(int leaf) {
         return base() + (long) leaf * RECORD_BYTES;
@@ -57,7 +57,7 @@ private static final long INT_SIGNS = 0x8000000080000000L;
 
     /** What a batch leaves on the leaves that it narrows. Batches that share a stamp only cost each other a search. */
     static int stampOf(long firstSequence) {
-        return (int) (firstSequence * 0x9E3779B97F4A7C15L >>> STAMP_SHIFT);
+        return (int) ((firstSequence * 0x9E3779B97F4A7C15L) >>> STAMP_SHIFT);
     }
 
     static int leafAt(int place) {
@@ -70,9 +70,12 @@ private static final long INT_SIGNS = 0x8000000080000000L;
     }
 
     int create(int side) {
-        int leaf = allocate(RECORD_BYTES); long record = edit(leaf);
-for (int slot = 0; slot < SLOTS; slot++) { putInt(record, LOW_KEYS + slot, FREE); }
-putInt(record, PARENT, Branches.NONE);
+        int leaf = allocate(RECORD_BYTES);
+        long record = edit(leaf);
+        for (int slot = 0; slot < SLOTS; slot++) {
+            putInt(record, LOW_KEYS + slot, FREE);
+        }
+        putInt(record, PARENT, Branches.NONE);
         putLong(record, RANKS_WORD, ALL_FREE);
         putInt(record, SIDE, side);
         return leaf;
@@ -167,7 +170,7 @@ putInt(record, PARENT, Branches.NONE);
             long slot = slot(sourceRanks, firstRank + moved);
             long free = slot(targetRanks, countOf(targetRanks) + moved);
             int order = getInt(source, ORDERS + slot);
-Orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_KEYS + slot), order));
+            Orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_KEYS + slot), order));
             putInt(source, LOW_KEYS + slot, FREE);
         }
         putLong(source, RANKS_WORD, sourceRanks - ((long) count << COUNT_SHIFT));
@@ -193,7 +196,10 @@ Orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_
 
     void setNarrowed(int leaf, int stamp) {
         long record = edit(leaf);
-        putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~(-1L << STAMP_SHIFT)) | (long) stamp << STAMP_SHIFT);
+        putLong(
+                record,
+                RANKS_WORD,
+                (getLong(record, RANKS_WORD) & ~(-1L << STAMP_SHIFT)) | (long) stamp << STAMP_SHIFT);
     }
 
     /** Whether {@link Depth} holds this leaf's current total. */

@@ -1,7 +1,5 @@
 package io.kestrel.matching;
 
-
-
 /**
  * Finds what a batch will need and brings it into the cache. Each step is taken for all the requests in one tight loop,
  * so their cache misses overlap instead of following one another. Memory that will only be written is left alone, since

@@ -1,12 +1,10 @@
 package io.kestrel.matching;
 
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
@@ -32,7 +30,8 @@ public final class MatchingMachine implements Machine {
     private final Queues queues = new Queues(memory);
     private final Batch batch = new Batch();
     private final RequestDecoder decoder = new RequestDecoder();
-    private final int group; private final int sliceOrders;
+    private final int group;
+    private final int sliceOrders;
     private final Outboxes outboxes;
     private final Addresser addresser;
     private final Ticker ticker;
@@ -41,9 +40,12 @@ public final class MatchingMachine implements Machine {
 
     private record Sender(int omsGroup, Outbox receipts) {}
 
-    public MatchingMachine(int group, Outboxes outboxes) { this(group, outboxes, Effort.SLICE); }
+    public MatchingMachine(int group, Outboxes outboxes) {
+        this(group, outboxes, Effort.SLICE);
+    }
 
-MatchingMachine(int group, Outboxes outboxes, int sliceOrders) { this.sliceOrders = sliceOrders;
+    MatchingMachine(int group, Outboxes outboxes, int sliceOrders) {
+        this.sliceOrders = sliceOrders;
         this.group = group;
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));

@@ -1,12 +1,13 @@
 package io.kestrel.matching;
 
-import io.kestrel.state.Memory;
-import io.kestrel.state.Pool;
-import io.kestrel.state.Slab;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
+
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Slab;
 
 /**
  * The records of resting orders, two to a cache line. An order's price is kept by its leaf. A {@code record} is an address

@@ -23,7 +23,7 @@ final class Queues {
 
     final Effort effort = new Effort();
 
-private int stamp;
+    private int stamp;
 
     Queues(Memory memory) {
         books = new Books(memory);
@@ -34,7 +34,8 @@ private int stamp;
     }
 
     /** Leaves that are looked up from now on may be given to {@link #add}, until the next batch. */
-    void beginBatch(long firstSequence) { stamp = Leaves.stampOf(firstSequence);
+    void beginBatch(long firstSequence) {
+        stamp = Leaves.stampOf(firstSequence);
     }
 
     /** The leaf in which a new order with this key belongs, or none if the side is empty. */
@@ -45,8 +46,6 @@ private int stamp;
         }
         return -node;
     }
-
-    
 
     int nextLeaf(int leaf) {
         int node = -leaf;
@@ -87,7 +86,9 @@ private int stamp;
     }
 
     /** {@code record} is from {@link Orders#edit}. */
-void remove(long record) { int leaf = Leaves.leafAt(Orders.placeAt(record)); int left = takeOut(record);
+    void remove(long record) {
+        int leaf = Leaves.leafAt(Orders.placeAt(record));
+        int left = takeOut(record);
         // Looking at the neighbours costs cache misses, so it is done only twice as a leaf empties.
         if (left == 4 || left == 2) {
             mergeWithNeighbour(leaf);
@@ -95,7 +96,8 @@ void remove(long record) { int leaf = Leaves.leafAt(Orders.placeAt(record)); int
     }
 
     /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
-    int takeOut(long record) { int place = Orders.placeAt(record);
+    int takeOut(long record) {
+        int place = Orders.placeAt(record);
         int leaf = Leaves.leafAt(place);
         Orders.setPlaceAt(record, 0);
         depth.forget(leaf);
@@ -191,12 +193,16 @@ void remove(long record) { int leaf = Leaves.leafAt(Orders.placeAt(record)); int
             branches.free(node);
         }
         if (parent == Branches.NONE) {
-            books.setRoot(side, NO_LEAF); books.setFront(side, NO_LEAF); return; }
+            books.setRoot(side, NO_LEAF);
+            books.setFront(side, NO_LEAF);
+            return;
+        }
         branches.remove(parent, branches.indexOf(parent, node));
         for (int root = books.root(side); root > 0 && branches.count(root) == 1; root = books.root(side)) {
             books.setRoot(side, branches.child(root, 0));
             branches.setParent(branches.child(root, 0), Branches.NONE);
-            branches.free(root); }
+            branches.free(root);
+        }
         if (books.front(side) == leaf) {
             books.setFront(side, firstLeafUnder(books.root(side)));
         }

@@ -7,7 +7,8 @@ import java.util.Arrays;
 /** Writes outcomes to the results stream. */
 final class ResultEncoder implements Outcomes.Sink {
     /** One of each kind, so that no reference is ever stored. */
-    private final Result[] results = Arrays.stream(Result.Kind.values()).map(ResultEncoder::ofKind).toArray(Result[]::new);
+    private final Result[] results =
+            Arrays.stream(Result.Kind.values()).map(ResultEncoder::ofKind).toArray(Result[]::new);
 
     private final Addresser addresser;
     private final Outbox outbox;

@@ -7,7 +7,6 @@ import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
-import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the changes of watched books to the group's book stream, and reads their levels a page at a time. */
 final class Ticker {
-    private final Queues queues; private final Levels levels;
+    private final Queues queues;
+    private final Levels levels;
     private final Supplier<Outbox> stream;
     /** For each book, the log's time at which its watch runs out, or zero. */
     private final LongArray watchedUntilMs;
@@ -27,7 +27,8 @@ final class Ticker {
 
     /** The stream is not made until a book is watched. */
     Ticker(Memory memory, Queues queues, Supplier<Outbox> stream) {
-        this.queues = queues; levels = new Levels(queues);
+        this.queues = queues;
+        levels = new Levels(queues);
         this.stream = stream;
         watchedUntilMs = memory.array(0);
     }
@@ -59,11 +60,11 @@ final class Ticker {
 
     /** Starts a request, and returns whether its changes are wanted. */
     boolean begin(Item item) {
- int book = item.book();
- return book < watchedUntilMs.length() && watchedUntilMs.get(book) != 0 && isStillWatched(book, item.instrument);
- }
+        int book = item.book();
+        return book < watchedUntilMs.length() && watchedUntilMs.get(book) != 0 && isStillWatched(book, item.instrument);
+    }
 
- private boolean isStillWatched(int book, int instrument) {
+    private boolean isStillWatched(int book, int instrument) {
         change.instrument = instrument;
         if (timeMs <= watchedUntilMs.get(book)) {
             return true;

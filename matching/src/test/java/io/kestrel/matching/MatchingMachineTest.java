@@ -131,7 +131,9 @@ class MatchingMachineTest {
         }
 
         venue.machine.onBlock("orders-1-1", Block.of(new Position(0, 0), 50_000, garbage.view()), 0);
-while (venue.machine.isPaused()) { venue.machine.resume(); }
+        while (venue.machine.isPaused()) {
+            venue.machine.resume();
+        }
 
         assertThat(venue.drain("receipts-1-1", Receipt.CODEC::read)).containsExactly(new Receipt(1, 1, 50_000));
         assertThat(venue.drain("results-1", message -> new Result().read(message)))

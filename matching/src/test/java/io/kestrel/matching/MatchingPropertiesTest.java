@@ -1,8 +1,8 @@
 package io.kestrel.matching;
-import io.kestrel.protocol.BookCall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Request;
 import io.kestrel.replication.Image;
 import java.io.ByteArrayInputStream;
@@ -42,8 +42,9 @@ class MatchingPropertiesTest {
                 List<Request> block = flow.nextBlock();
                 blocks.add(block);
                 results.add(venue.trade(block));
-// Only a leader is asked, and it must stay the same as the others.
-venue.machine.onQuery(BookCall.CODEC.encode(new BookCall.GetLevels(flow.firstInstrument(), blocks.size() % 2 == 0, 0)));
+                // Only a leader is asked, and it must stay the same as the others.
+                venue.machine.onQuery(BookCall.CODEC.encode(
+                        new BookCall.GetLevels(flow.firstInstrument(), blocks.size() % 2 == 0, 0)));
                 ByteBuffer chunk = ByteBuffer.allocate(16_384);
                 more = image.writeTo(chunk);
                 bytes.write(chunk.array(), 0, chunk.position());

@@ -1,5 +1,4 @@
 package io.kestrel.matching;
-import java.math.BigInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Request;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -80,7 +80,9 @@ class TickerTest {
 
     @Example
     void aVeryCrowdedPriceIsAddedUpOverSeveralPages() {
-        venue.apply(venue.machine, LongStream.rangeClosed(1, 100_000).mapToObj(TickerTest::bid).toList());
+        venue.apply(
+                venue.machine,
+                LongStream.rangeClosed(1, 100_000).mapToObj(TickerTest::bid).toList());
         Book book = new Book(1);
         int pages = 0;
         for (; !book.isWhole(); pages++) {

@@ -16,18 +16,22 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** A matching machine with its outputs kept in memory, beside the reference matcher. */
-final class Venue { private static final int[] SLICES = {40, Effort.SLICE, 1, 300};
-
+final class Venue {
+    private static final int[] SLICES = {40, Effort.SLICE, 1, 300};
 
     private final Map<String, MemoryOutbox> outboxes = new HashMap<>();
     final ReferenceMatcher reference = new ReferenceMatcher();
-    private long sequence; private int machines;
+    private long sequence;
+    private int machines;
 
     MatchingMachine machine = newMachine();
 
     /** Each pauses at other places than the last, which must change nothing. */
     MatchingMachine newMachine() {
-        return new MatchingMachine(1, name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()), SLICES[machines++ % SLICES.length]);
+        return new MatchingMachine(
+                1,
+                name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()),
+                SLICES[machines++ % SLICES.length]);
     }
 
     long lastResultId() {
@@ -58,7 +62,9 @@ final class Venue { private static final int[] SLICES = {40, Effort.SLICE, 1, 30
 
     List<String> apply(MatchingMachine target, List<Request> requests) {
         target.onBlock("orders-1-1", block(requests), 0);
-while (target.isPaused()) { target.resume(); }
+        while (target.isPaused()) {
+            target.resume();
+        }
         return drain("results-1", message -> describe(new Result().read(message)));
     }
 

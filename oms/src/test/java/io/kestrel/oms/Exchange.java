@@ -53,8 +53,10 @@ final class Exchange {
         String name = Streams.orders(oms.group, matchingGroup);
         Block block = next(name, oms.stream(name), limit);
         MatchingMachine matcher = matchers.get(matchingGroup - 1);
-matcher.onBlock(name, block, 0);
-while (matcher.isPaused()) { matcher.resume(); }
+        matcher.onBlock(name, block, 0);
+        while (matcher.isPaused()) {
+            matcher.resume();
+        }
         delivered.put(name, block.last().id());
         return block.count();
     }

@@ -24,9 +24,8 @@ public record NodeStatus(
         List<Output> outputs,
         List<Input> inputs) {
 
-/** The entry at {@code appliedIndex} is so much work that it is still being applied. */
-public static final long NO_DIGEST = 0;
-
+    /** The entry at {@code appliedIndex} is so much work that it is still being applied. */
+    public static final long NO_DIGEST = 0;
 
     /**
      * A stream in this node's buffer. Only a leader knows {@code publishedId} and {@code consumedId}.

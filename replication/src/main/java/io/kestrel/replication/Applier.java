@@ -58,9 +58,9 @@ final class Applier {
             return false;
         }
         if (machine.isPaused()) {
- machine.resume();
-}
-for (int budget = BYTES_PER_CYCLE; budget > 0 && appliedIndex < commitIndex && !machine.isPaused(); ) {
+            machine.resume();
+        }
+        for (int budget = BYTES_PER_CYCLE; budget > 0 && appliedIndex < commitIndex && !machine.isPaused(); ) {
             Entry entry = log.entry(++appliedIndex);
             budget -= entry.size();
             timeMs = entry.timeMs();
@@ -76,7 +76,8 @@ for (int budget = BYTES_PER_CYCLE; budget > 0 && appliedIndex < commitIndex && !
     }
 
     /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
-    void tidy(long neededAfter) { if (replica.installer.isBusy() || machine.isPaused()) {
+    void tidy(long neededAfter) {
+        if (replica.installer.isBusy() || machine.isPaused()) {
             return;
         }
         long everyBytes = replica.settings.snapshotEveryBytes();

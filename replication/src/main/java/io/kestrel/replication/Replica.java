@@ -189,8 +189,11 @@ public final class Replica {
         for (long index = snapshots.loadInto(spare).index() + 1; index <= log.lastIndex(); index++) {
             Entry entry = log.entry(index);
             if (entry.type() == Entry.COMMAND) {
-                spare.apply(index, entry.timeMs(), entry.payload()); }
-while (spare.isPaused()) { spare.resume(); }
+                spare.apply(index, entry.timeMs(), entry.payload());
+            }
+            while (spare.isPaused()) {
+                spare.resume();
+            }
         }
     }
 

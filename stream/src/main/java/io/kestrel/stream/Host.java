@@ -91,13 +91,17 @@ public final class Host implements StateMachine {
     }
 
     @Override
-public boolean isPaused() { return machine.isPaused(); }
+    public boolean isPaused() {
+        return machine.isPaused();
+    }
 
-@Override
-public void resume() { machine.resume(); }
+    @Override
+    public void resume() {
+        machine.resume();
+    }
 
-@Override
-public long digest() {
+    @Override
+    public long digest() {
         return 31 * machine.digest() + Positions.ENVELOPE.seal(positions()).getInt(0);
     }
 

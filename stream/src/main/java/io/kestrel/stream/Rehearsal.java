@@ -52,8 +52,8 @@ public final class Rehearsal {
         Host host = new Host(
                 rehearsal.buffers, factory, (index, applied) -> rehearsal.unreached.removeIf(rehearsal::compare));
         replica.replayInto(host);
-// The last entry may have paused, and written more since it was reported.
-rehearsal.unreached.removeIf(rehearsal::compare);
+        // The last entry may have paused, and written more since it was reported.
+        rehearsal.unreached.removeIf(rehearsal::compare);
         return new Findings(host.positions(), rehearsal.contradicted);
     }
 

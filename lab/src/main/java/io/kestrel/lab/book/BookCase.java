@@ -30,7 +30,8 @@ public enum BookCase {
         this.flow = flow;
     }
 
-    public BookTrial trial(int resting, int requests, int blockRequests) { Flows flows = new Flows(resting, requests, blockRequests);
+    public BookTrial trial(int resting, int requests, int blockRequests) {
+        Flows flows = new Flows(resting, requests, blockRequests);
         flow.accept(flows);
         return flows.trial;
     }

@@ -27,7 +27,9 @@ import org.agrona.DirectBuffer;
  */
 public final class BookPass {
     private static final String INPUT = Streams.orders(1, 1);
-    private static final int CHUNK_BYTES = 64 * 1024; private static final int EVICTING_BYTES = 2 << 20; private static final int LINE_INTS = 16;
+    private static final int CHUNK_BYTES = 64 * 1024;
+    private static final int EVICTING_BYTES = 2 << 20;
+    private static final int LINE_INTS = 16;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Resting orders and the memory that the books occupy. */
@@ -38,7 +40,7 @@ public final class BookPass {
     }
 
     /** A step is a block, or one slice of a block that pauses. */
-public record Timing(long requests, long results, long totalNs, long worstStepNs, long heapBytes) {
+    public record Timing(long requests, long results, long totalNs, long worstStepNs, long heapBytes) {
         public double millionsPerSecond() {
             return requests * 1e3 / totalNs;
         }
@@ -56,7 +58,7 @@ public record Timing(long requests, long results, long totalNs, long worstStepNs
                     stream.equals(Streams.results(1)) ? results : stream.equals(Streams.book(1)) ? changes : receipts);
 
     private int[] evicting = new int[0];
-private long copyingNs;
+    private long copyingNs;
     private long worstCopyNs;
 
     public Size size() {
@@ -85,8 +87,10 @@ private long copyingNs;
                 DirectBuffer reply = machine.onQuery(query);
                 worstNs = Math.max(worstNs, System.nanoTime() - startNs);
                 BookCall.Page page = BookCall.Page.CODEC.decode(reply);
-                for (BookCall.Level level : page.levels()) { after = level.price(); }
-after = page.more() ? after : -1;
+                for (BookCall.Level level : page.levels()) {
+                    after = level.price();
+                }
+                after = page.more() ? after : -1;
             }
         }
         return worstNs;

@@ -5,9 +5,11 @@ import io.kestrel.protocol.Request;
 
 /** The requests that fill the books, and those that are then timed. */
 public record BookTrial(Script setup, Script timed) {
-    BookTrial(int blockRequests) { this(new Script(blockRequests), new Script(blockRequests)); }
+    BookTrial(int blockRequests) {
+        this(new Script(blockRequests), new Script(blockRequests));
+    }
 
-public static BookTrial of(Tape tape, int untimedRows, int blockRequests) {
+    public static BookTrial of(Tape tape, int untimedRows, int blockRequests) {
         if (untimedRows < 0 || untimedRows >= tape.rows()) {
             throw new IllegalArgumentException(
                     "cannot preload " + untimedRows + " of the tape's " + tape.rows() + " rows and have some to time");

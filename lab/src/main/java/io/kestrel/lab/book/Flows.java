@@ -29,7 +29,9 @@ final class Flows {
     private final int[] numbers;
     private final int[] instruments;
 
-    Flows(int resting, int requests, int blockRequests) { trial = new BookTrial(blockRequests); script = trial.setup();
+    Flows(int resting, int requests, int blockRequests) {
+        trial = new BookTrial(blockRequests);
+        script = trial.setup();
         this.resting = resting;
         this.requests = requests;
         accounts = new int[resting];

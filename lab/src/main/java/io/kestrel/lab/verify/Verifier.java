@@ -92,7 +92,13 @@ public final class Verifier {
         int compared = 0;
         for (NodeState node : status.nodes()) {
             NodeStatus replica = node.replica();
-            if (replica == null || !node.isHealthy() || !node.config().isReplica() || replica.digest() == NodeStatus.NO_DIGEST) { continue; } NodeStatus other = firstAt.putIfAbsent(node.group() + "@" + replica.appliedIndex(), replica);
+            if (replica == null
+                    || !node.isHealthy()
+                    || !node.config().isReplica()
+                    || replica.digest() == NodeStatus.NO_DIGEST) {
+                continue;
+            }
+            NodeStatus other = firstAt.putIfAbsent(node.group() + "@" + replica.appliedIndex(), replica);
             if (other != null && other.digest() != replica.digest()) {
                 throw new BrokenPromiseException(other.name() + " and " + replica.name()
                         + " have different states at log index " + replica.appliedIndex());

@@ -40,7 +40,9 @@ class BookCaseTest {
             pass.play(trial.setup());
             pass.play(trial.timed());
 
-            assertThat(new Expected(pass.checksum(), new BareTrial(trial).play().checksum())).as("%s", flow).isEqualTo(Expected.of(trial));
+            assertThat(new Expected(pass.checksum(), new BareTrial(trial).play().checksum()))
+                    .as("%s", flow)
+                    .isEqualTo(Expected.of(trial));
         }
     }
 

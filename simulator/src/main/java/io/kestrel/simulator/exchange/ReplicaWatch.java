@@ -91,8 +91,10 @@ final class ReplicaWatch {
     }
 
     private void requireSameDigest(Replica replica, NodeStatus status) {
-        if (status.digest() == NodeStatus.NO_DIGEST) { return; }
-Long known = digests.put(new LogPoint(replica.group(), status.appliedIndex()), status.digest());
+        if (status.digest() == NodeStatus.NO_DIGEST) {
+            return;
+        }
+        Long known = digests.put(new LogPoint(replica.group(), status.appliedIndex()), status.digest());
         if (known != null && known != status.digest()) {
             throw new Violation(Rule.REPLICAS_AGREE, replica + " has another digest at index " + status.appliedIndex());
         }
