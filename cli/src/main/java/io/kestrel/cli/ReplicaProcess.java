@@ -41,10 +41,10 @@ final class ReplicaProcess {
         return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness, kafka));
     }
 
-    /** It takes a few seconds of one core, which is not worth it where nodes share cores. */
+    /** It takes about a second of one core, which is not worth it where nodes share cores. */
     private static void rehearseFailover(NodeStart start) {
         EventLoop loop = start.loop();
-        if (Host.local().cores() >= 2 * start.config().nodesBeside(start.node())) {
+        if (Host.local().cores() >= start.config().nodesBeside(start.node())) {
             long startNs = loop.nanoTime();
             Threads.start("rehearsal", () -> {
                 Rehearsal.run();

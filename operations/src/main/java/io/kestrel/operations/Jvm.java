@@ -21,7 +21,11 @@ public final class Jvm {
             "-Dsun.misc.unsafe.memory.access=allow",
             // The counters are a mapped file, and writing to one stalls a collection while the disk is busy.
             "-XX:-UsePerfData",
-            "-XX:+ExitOnOutOfMemoryError");
+            "-XX:+ExitOnOutOfMemoryError",
+            // Code that left out the branches never yet taken would be thrown away at a failover, when it is needed
+            // most.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
 
     private Jvm() {}
 
