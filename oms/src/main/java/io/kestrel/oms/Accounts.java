@@ -188,13 +188,9 @@ final class Accounts {
         Fields.putInt(account, OPEN_ORDERS, Fields.getInt(account, OPEN_ORDERS) + change);
     }
 
-    /** Pulls accounts into the cache: see {@link Worklist}. */
-    long touch(int[] slots, int count) {
-        long sum = 0;
-        for (int at = 0; at < count; at++) {
-            sum += get(slots[at], SESSION);
-        }
-        return sum;
+    /** Where {@link #slot} will look. */
+    long lineOfSlot(int account) {
+        return slots.lineOf(account >= 0 && account <= highestUsedAccount() ? account : 0);
     }
 
     int getInt(int slot, int field) {

@@ -118,6 +118,10 @@ final class Holdings {
         pool.add(holding, AVAILABLE, amount);
     }
 
+    long lineOf(int holding) {
+        return pool.view(holding);
+    }
+
     long available(int holding) {
         return pool.get(holding, AVAILABLE);
     }

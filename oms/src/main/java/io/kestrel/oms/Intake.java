@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Submission;
 import java.util.Arrays;
@@ -13,10 +14,11 @@ final class Intake {
     private final Holdings holdings;
     private final RequestDesk desk;
     private final Sessions sessions;
-    private final Reader items = new Reader();
-    private final Reader item = new Reader();
-    private final Submission[] next = new Submission[Worklist.MESSAGES];
+    private final PaddedCopy batch = new PaddedCopy();
+    private final Submission submission = new Submission();
+    private final Incoming[] requests = new Incoming[Worklist.MESSAGES];
     private final RequestLookahead lookahead;
+    private int count;
 
     Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
@@ -25,51 +27,73 @@ final class Intake {
         this.desk = desk;
         this.sessions = sessions;
         lookahead = new RequestLookahead(state);
-        Arrays.setAll(next, unused -> new Submission());
+        Arrays.setAll(requests, unused -> new Incoming());
     }
 
-    void onBatch(DirectBuffer batch, long timeMs) {
+    void onBatch(DirectBuffer items, long timeMs) {
         long ordersBefore = orders.count();
-        items.wrap(batch);
-
-        while (items.remaining() > 0) {
-            int count = decodeSome();
-            lookahead.run(next, count);
-            apply(count, timeMs);
+        batch.copy(items);
+        for (int at = 0; at < batch.length(); ) {
+            at = readUsualRequests(at);
+            if (count < requests.length && at < batch.length()) {
+                at = readOtherItem(at, timeMs);
+            }
+            if (count == requests.length) {
+                decide(timeMs);
+            }
         }
+        decide(timeMs);
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
     }
 
-    private int decodeSome() {
-        int count = 0;
-        while (count < next.length && items.remaining() > 0) {
-            count += decodeNext(next[count]) ? 1 : 0;
+    /** Returns where the first item that it has not taken starts. */
+    private int readUsualRequests(int first) {
+        byte[] bytes = batch.bytes();
+        int length = batch.length();
+        int at = first;
+        int size = count;
+        for (; size < requests.length && at < length; size++) {
+            int end = at + 1 + (bytes[at] & 0xFF);
+            if (end > length || !requests[size].readItem(bytes, at + 1, end)) {
+                break;
+            }
+            at = end;
         }
-        return count;
+        count = size;
+        return at;
     }
 
-    private boolean decodeNext(Submission into) {
+    /** Returns where the item ends. One that claims more than is left takes the rest of the batch with it. */
+    private int readOtherItem(int at, long timeMs) {
+        int end = at + 1 + (batch.bytes()[at] & 0xFF);
+        Reader item = batch.reader(at + 1, end);
         try {
-            int length = items.u8();
-            // An item that claims more than is left takes the rest of the batch with it.
-            int held = Math.min(length, items.remaining());
-            into.read(item.wrap(items.buffer(), items.skip(held), held == length ? length : 0));
-            return true;
+            submission.read(item);
         } catch (MalformedException e) {
             venue.count(Venue.SKIPPED_ITEMS);
-            return false;
+            return end;
         }
+        if (submission.kind != Submission.Kind.REQUEST) {
+            decide(timeMs);
+            sessions.onItem(submission);
+        } else if (submission.session != 0) {
+            Incoming request = requests[count++];
+            request.set(submission.request);
+            request.end = item.position();
+            item = batch.reader(at + 1, end);
+            request.session = item.varint();
+            request.start = item.position();
+        }
+        return end;
     }
 
-    private void apply(int count, long timeMs) {
-        for (int at = 0; at < count; at++) {
-            if (next[at].kind == Submission.Kind.REQUEST) {
-                desk.onRequest(next[at], items, lookahead.likelyFunds(at), timeMs);
-            } else {
-                sessions.onItem(next[at]);
-            }
+    private void decide(long timeMs) {
+        if (count > 0) {
+            lookahead.run(requests, count);
+            desk.onRequests(requests, count, batch.bytes(), timeMs);
+            count = 0;
         }
     }
 }

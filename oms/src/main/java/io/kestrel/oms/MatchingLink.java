@@ -9,9 +9,9 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Prefetcher;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
 import org.agrona.collections.IntHashSet;
@@ -34,8 +34,7 @@ final class MatchingLink {
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private long touched;
+    private final Prefetcher lines = new Prefetcher(Worklist.MESSAGES);
 
     MatchingLink(int omsGroup, OmsState state, Outboxes outboxes, Reporter reporter) {
         this.omsGroup = omsGroup;
@@ -56,11 +55,11 @@ final class MatchingLink {
     }
 
     /** Sends a trader's request on in the bytes that it came in. Returns its place among all sent to the group. */
-    long forward(int group, int slot, Submission item, Reader batch) {
+    long forward(int group, Incoming request, byte[] batch) {
         Outbox outbox = requireNonNull(orders[group]);
-        outbox.begin().bytes(batch, item.requestOffset, item.requestBytes);
+        outbox.begin().bytes(batch, request.start, request.end - request.start);
         outbox.end();
-        return state.sent.add(group, slot, item.request.number);
+        return state.sent.add(group, request.slot, request.number);
     }
 
     private void sendCancelAll(int instrument) {
@@ -135,7 +134,7 @@ final class MatchingLink {
             boolean asForeseen = sequence == sent.lastAnswered(group) + 1;
             int length = sent.waitingRun(group, Math.min(Worklist.MESSAGES, receipt.count() - done));
             long run = sent.answer(group, length, sequence);
-            touchAccounts(run, length);
+            fetchAccounts(run, length);
             if (!asForeseen) {
                 correctWindows(run, length, group, sequence);
             }
@@ -144,16 +143,19 @@ final class MatchingLink {
         }
     }
 
-    /** See {@link Worklist}. */
-    private void touchAccounts(long run, int length) {
-        long sum = 0;
+    private void fetchAccounts(long run, int length) {
         for (int at = 0; at < length; at++) {
-            sum += state.accounts.get(SentRequests.slot(run, at), Accounts.SESSION);
+            lines.add(state.accounts.view(SentRequests.slot(run, at)));
         }
-        touched = sum;
+        lines.fetch();
     }
 
     private void correctWindows(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            lines.add(state.windows.lineOf(
+                    state.accounts.view(SentRequests.slot(run, at)), SentRequests.number(run, at)));
+        }
+        lines.fetch();
         for (int at = 0; at < length; at++) {
             long account = state.accounts.view(SentRequests.slot(run, at));
             long answer = ResendWindows.accepted(group, firstSequence + at);

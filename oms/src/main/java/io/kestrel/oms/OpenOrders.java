@@ -5,7 +5,6 @@ import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.protocol.Request;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -50,12 +49,12 @@ final class OpenOrders {
     }
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
-    void add(int slot, long account, Request request, int holding) {
+    void add(int slot, long account, Incoming request, int holding) {
         int order = pool.allocateUncleared();
         int page = pages.add(slot, getInt(account, Accounts.NEWEST_PAGE), request.number, order);
         long record = pool.edit(order);
         int place = OrderPages.placeOf(request.number);
-        putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | (request.buy ? 1 : 0));
+        putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | request.buys());
         putInt(record, PAGE, page);
         putInt(record, HOLDING, holding);
         putInt(record, TOTALS, Pool.NONE);
@@ -146,6 +145,10 @@ final class OpenOrders {
 
     long request(long record) {
         return pages.request(getInt(record, PAGE), place(record));
+    }
+
+    long lineOfTotals(long record) {
+        return totals.view(getInt(record, TOTALS));
     }
 
     long filled(long record) {

@@ -190,6 +190,10 @@ final class OrderPages {
         return accounts.getInt(slot, Accounts.NEWEST_PAGE);
     }
 
+    long lineOf(int page) {
+        return pool.view(page);
+    }
+
     long ordinal(int page) {
         return pool.get(page, ORDINAL);
     }

@@ -3,11 +3,10 @@ package io.kestrel.oms;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
+import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Result;
 import io.kestrel.stream.Outbox;
 
 /** Writes the reports stream, and numbers each account's reports. Accounts are addresses from {@link Accounts#edit}. */
@@ -46,14 +45,14 @@ final class Reporter {
         sendNumbered(accepted, account, request);
     }
 
-    void refused(long account, Request request, Outcome outcome) {
+    void refused(long account, long request, Outcome outcome) {
         other.kind = Kind.REFUSED;
         other.outcome = outcome;
-        sendNumbered(other, account, request.number);
+        sendNumbered(other, account, request);
     }
 
     /** Called once the order, an address, has counted the fill, but before the lots are taken off. */
-    void filled(long account, long order, Result fill, boolean maker) {
+    void filled(long account, long order, FlatResult fill, boolean maker) {
         describe(order, fill.quantity, filled);
         filled.price = fill.price;
         filled.maker = maker;
@@ -61,28 +60,28 @@ final class Reporter {
     }
 
     /** Called before the lots are taken off. */
-    void released(long account, long order, Result result, long cause) {
-        Report report = result.kind == Result.Kind.CANCELLED ? cancelled : reduced;
+    void released(long account, long order, FlatResult result, long cause) {
+        Report report = result.kind == FlatResult.CANCELLED ? cancelled : reduced;
         describe(order, result.quantity, report);
         report.cause = cause;
         sendNumbered(report, account, result.request);
     }
 
-    void missed(long account, Result result) {
+    void missed(long account, FlatResult result) {
         missed.instrument = result.instrument;
         sendNumbered(missed, account, result.request);
     }
 
-    void resent(long account, Request request, long answer) {
-        other.request = request.number;
+    void resent(long account, long request, long answer) {
+        other.request = request;
         other.outcome = ResendWindows.outcome(answer);
         other.group = ResendWindows.group(answer);
         other.sequence = ResendWindows.sequence(answer);
         sendToSession(Kind.RESENT, account);
     }
 
-    void misnumbered(long account, Request request, Outcome error) {
-        other.request = request.number;
+    void misnumbered(long account, long request, Outcome error) {
+        other.request = request;
         other.outcome = error;
         sendToSession(Kind.MISNUMBERED, account);
     }

@@ -3,12 +3,8 @@ package io.kestrel.oms;
 import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putLong;
 
-import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
-import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
 
 /** Decides on one trader's request: checks its number, refuses it or freezes its funds, and sends it to matching. */
@@ -35,12 +31,16 @@ final class RequestDesk {
         this.reporter = reporter;
     }
 
-    /** {@code batch} has the bytes that the item was read from. See {@link RequestLookahead#likelyFunds}. */
-    void onRequest(Submission item, Reader batch, int likelyFunds, long timeMs) {
-        Request request = item.request;
-        int slot = accounts.slot(request.account);
-        long account = accounts.edit(slot);
-        if (getLong(account, Accounts.SESSION) != item.session) {
+    /** {@code batch} has the bytes that they were read from. */
+    void onRequests(Incoming[] requests, int count, byte[] batch, long timeMs) {
+        for (int at = 0; at < count; at++) {
+            onRequest(requests[at], batch, timeMs);
+        }
+    }
+
+    private void onRequest(Incoming request, byte[] batch, long timeMs) {
+        long account = accounts.edit(request.slot);
+        if (getLong(account, Accounts.SESSION) != request.session) {
             return;
         }
         if (request.number != getLong(account, Accounts.LAST_REQUEST) + 1) {
@@ -50,40 +50,40 @@ final class RequestDesk {
         putLong(account, Accounts.LAST_REQUEST, request.number);
         int group = venue.matchingGroup(request.instrument);
         Outcome outcome = screen(request, group);
-        if (outcome == Outcome.ACCEPTED && request.entersOrder()) {
-            outcome = enterOrder(slot, account, request, likelyFunds, timeMs);
+        if (outcome == Outcome.ACCEPTED && request.entersOrder() != 0) {
+            outcome = enterOrder(account, request, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
-            long place = matching.forward(group, slot, item, batch);
+            long place = matching.forward(group, request, batch);
             windows.record(account, request, ResendWindows.foreseen(group, place));
         } else {
             windows.record(account, request, ResendWindows.refused(outcome));
-            reporter.refused(account, request, outcome);
+            reporter.refused(account, request.number, outcome);
         }
     }
 
-    private void onOtherNumber(long account, Request request) {
+    private void onOtherNumber(long account, Incoming request) {
         if (request.number > getLong(account, Accounts.LAST_REQUEST)) {
-            reporter.misnumbered(account, request, Outcome.SKIPS_AHEAD);
+            reporter.misnumbered(account, request.number, Outcome.SKIPS_AHEAD);
         } else if (!ResendWindows.holds(account, request.number)) {
-            reporter.misnumbered(account, request, Outcome.TOO_OLD);
+            reporter.misnumbered(account, request.number, Outcome.TOO_OLD);
         } else if (!windows.hasSameContent(account, request)) {
-            reporter.misnumbered(account, request, Outcome.OTHER_CONTENT);
+            reporter.misnumbered(account, request.number, Outcome.OTHER_CONTENT);
         } else if (windows.answer(account, request.number) != ResendWindows.PENDING) {
-            reporter.resent(account, request, windows.answer(account, request.number));
+            reporter.resent(account, request.number, windows.answer(account, request.number));
         }
     }
 
     /** The checks that do not depend on the account. A target is not judged: only the book knows if it is open. */
-    private Outcome screen(Request request, int group) {
+    private Outcome screen(Incoming request, int group) {
         if (group == 0) {
             return Outcome.UNKNOWN_INSTRUMENT;
         }
-        boolean enters = request.entersOrder();
-        if (enters && request.price <= 0) {
+        // What an action does not use is zero, and what it uses must be at least one.
+        if (request.price < request.entersOrder()) {
             return Outcome.INVALID_PRICE;
         }
-        if ((enters || request.action == Action.REDUCE) && request.quantity <= 0) {
+        if (request.quantity < request.hasQuantity()) {
             return Outcome.INVALID_QUANTITY;
         }
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
@@ -91,7 +91,7 @@ final class RequestDesk {
                 : restriction(request, group);
     }
 
-    private Outcome restriction(Request request, int group) {
+    private Outcome restriction(Incoming request, int group) {
         TradingState state = venue.effectiveState(request.instrument);
         Pressure pressure = venue.effectivePressure(group);
         if (state == TradingState.HALTED) {
@@ -101,16 +101,17 @@ final class RequestDesk {
             return Outcome.OVERLOADED;
         }
         boolean cancelOnly = state == TradingState.CANCEL_ONLY || pressure == Pressure.CANCEL_ONLY;
-        return request.entersOrder() && cancelOnly ? Outcome.CANCEL_ONLY : Outcome.ACCEPTED;
+        return request.entersOrder() != 0 && cancelOnly ? Outcome.CANCEL_ONLY : Outcome.ACCEPTED;
     }
 
-    private Outcome enterOrder(int slot, long account, Request request, int likelyFunds, long timeMs) {
+    private Outcome enterOrder(long account, Incoming request, long timeMs) {
+        int slot = request.slot;
         if (Accounts.hasAny(account, Accounts.STOPPED)) {
             return Outcome.ACCOUNT_STOPPED;
         }
         boolean limited = limits.mayApplyTo(account);
         // A replace leaves as many orders as it found.
-        if (limited && request.action == Action.NEW && limits.hasTooManyOrders(slot)) {
+        if (limited && request.action() == Incoming.NEW && limits.hasTooManyOrders(slot)) {
             return Outcome.TOO_MANY_ORDERS;
         }
         if (limited && limits.isTooFast(slot, timeMs)) {
@@ -120,9 +121,9 @@ final class RequestDesk {
             return Outcome.OVERLOADED;
         }
         // A buy freezes its price a lot in cash, asset 0. A mask chooses, because sides cannot be predicted.
-        int ifBuy = -(request.buy ? 1 : 0);
+        int ifBuy = -request.buys();
         long amount = cost(1 + ((request.price - 1) & ifBuy), request.quantity);
-        int holding = holdings.find(slot, request.instrument & ~ifBuy, likelyFunds);
+        int holding = holdings.find(slot, request.instrument & ~ifBuy, request.likelyFunds);
         if (amount < 0 || !holdings.freeze(holding, amount)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }

@@ -1,26 +1,23 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Submission;
 import io.kestrel.state.Fields;
+import io.kestrel.state.HashIndex;
+import io.kestrel.state.Prefetcher;
 
-/** Pulls into the cache what the next requests will need: see {@link Worklist}. It only reads. */
+/**
+ * Pulls into the cache what the next requests will need. Each follows several pointers into gigabytes, so each step is
+ * taken for all of them at once, with no jump on what it reads. Nothing changes here, and findings are only hints.
+ */
 final class RequestLookahead {
     private final Accounts accounts;
     private final Holdings holdings;
     private final OrderPages pages;
     private final ResendWindows windows;
 
-    private final int[] slots = new int[Worklist.MESSAGES];
-    private final long[] numbers = new long[Worklist.MESSAGES];
-    private final int[] funds = new int[Worklist.MESSAGES];
-    private final int[] newestPages = new int[Worklist.MESSAGES];
+    private final Prefetcher lines = new Prefetcher(3 * Worklist.MESSAGES);
     private final Worklist entering = new Worklist();
     private final Worklist selling = new Worklist();
-    private final Worklist newPages = new Worklist();
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private long touched;
+    private final Worklist turning = new Worklist();
 
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
@@ -29,77 +26,98 @@ final class RequestLookahead {
         windows = state.windows;
     }
 
-    /** Items that are no requests have a stale one, which costs a few needless reads. */
-    void run(Submission[] items, int count) {
-        list(items, count);
-        long sum = accounts.touch(slots, count) + selling.touch(holdings.index());
-        sum += touchWindows(count) + touchNewestPages();
-        findSellersFunds();
-        listNewPages();
-        touched = sum + touchFunds() + newPages.touch(pages.index());
+    void run(Incoming[] requests, int count) {
+        sort(requests, count);
+        lines.fetch();
+
+        listAccounts(requests, count);
+        listSellersBuckets(requests);
+        lines.fetch();
+
+        listWindows(requests, count);
+        findFunds(requests);
+        listPagesAndFunds(requests);
+        lines.fetch();
+
+        listPageTurns(requests);
+        lines.fetch();
     }
 
-    /** The holding that an item's order will probably freeze. */
-    int likelyFunds(int item) {
-        return funds[item];
-    }
-
-    private void list(Submission[] items, int count) {
-        entering.size = selling.size = newPages.size = 0;
+    private void sort(Incoming[] requests, int count) {
+        int orders = 0;
+        int sells = 0;
         for (int at = 0; at < count; at++) {
-            Request request = items[at].request;
-            int slot = accounts.slot(request.account);
-            int enters = Worklist.isNonZero(request.price);
-            slots[at] = slot;
-            numbers[at] = request.number;
-            entering.addIf(enters, slot, at);
-            selling.addIf(enters & (request.buy ? 0 : 1), Holdings.hash(slot, request.instrument), at);
+            Incoming request = requests[at];
+            lines.add(accounts.lineOfSlot(request.account));
+            entering.owners[orders] = selling.owners[sells] = at;
+            orders += request.entersOrder();
+            sells += request.entersOrder() - request.buys();
         }
+        entering.size = orders;
+        selling.size = sells;
     }
 
-    private long touchWindows(int count) {
-        long sum = 0;
+    private void listAccounts(Incoming[] requests, int count) {
         for (int at = 0; at < count; at++) {
-            sum += windows.touch(accounts.view(slots[at]), numbers[at]);
+            Incoming request = requests[at];
+            request.slot = accounts.slot(request.account);
+            lines.add(accounts.view(request.slot));
         }
-        return sum;
     }
 
-    private long touchNewestPages() {
-        long sum = 0;
-        for (int at = 0; at < entering.size; at++) {
-            long account = accounts.view(entering.keys[at]);
-            int page = Fields.getInt(account, Accounts.NEWEST_PAGE);
-            funds[entering.owners[at]] = Fields.getInt(account, Accounts.CASH_HOLDING);
-            newestPages[at] = page;
-            sum += pages.count(page);
+    private void listSellersBuckets(Incoming[] requests) {
+        for (int at = 0; at < selling.size; at++) {
+            Incoming request = requests[selling.owners[at]];
+            selling.keys[at] = Holdings.hash(request.slot, request.instrument);
         }
-        return sum;
+        selling.locate(holdings.index(), lines);
     }
 
-    private void findSellersFunds() {
+    private void listWindows(Incoming[] requests, int count) {
+        for (int at = 0; at < count; at++) {
+            Incoming request = requests[at];
+            long account = accounts.view(request.slot);
+            request.likelyFunds = Fields.getInt(account, Accounts.CASH_HOLDING);
+            lines.add(windows.lineOf(account, request.number));
+        }
+    }
+
+    /** Of the sellers, who do not freeze cash. */
+    private void findFunds(Incoming[] requests) {
         selling.resolve(holdings.index());
         for (int at = 0; at < selling.size; at++) {
-            funds[selling.owners[at]] = selling.keys[at];
+            requests[selling.owners[at]].likelyFunds = selling.keys[at];
         }
     }
 
-    private void listNewPages() {
+    private void listPagesAndFunds(Incoming[] requests) {
         for (int at = 0; at < entering.size; at++) {
-            int slot = entering.keys[at];
-            int item = entering.owners[at];
-            newPages.addIf(Worklist.isNonZero(pages.misfit(newestPages[at], slot, numbers[item])), slot, item);
-        }
-        for (int at = 0; at < newPages.size; at++) {
-            newPages.keys[at] = OrderPages.hash(newPages.keys[at], numbers[newPages.owners[at]]);
+            Incoming request = requests[entering.owners[at]];
+            entering.keys[at] = pages.newest(request.slot);
+            lines.add(pages.lineOf(entering.keys[at]));
+            lines.add(holdings.lineOf(request.likelyFunds));
         }
     }
 
-    private long touchFunds() {
-        long sum = 0;
+    /** For an order that starts a page: its place in the index, and what dropping the page before it would touch. */
+    private void listPageTurns(Incoming[] requests) {
+        int size = 0;
         for (int at = 0; at < entering.size; at++) {
-            sum += holdings.available(funds[entering.owners[at]]);
+            Incoming request = requests[entering.owners[at]];
+            int page = entering.keys[at];
+            turning.owners[size] = entering.owners[at];
+            turning.keys[size] = page;
+            size += Worklist.isNonZero(pages.misfit(page, request.slot, request.number));
         }
-        return sum;
+        HashIndex index = pages.index();
+        for (int at = 0; at < size; at++) {
+            Incoming request = requests[turning.owners[at]];
+            int page = turning.keys[at];
+            lines.add(index.lineOf(index.home(OrderPages.hash(request.slot, request.number))));
+            if (pages.count(page) == 0) {
+                lines.add(index.lineOf(index.home(HashIndex.hash(request.slot, pages.ordinal(page)))));
+                lines.add(pages.lineOf(pages.older(page)));
+            }
+        }
     }
 }

@@ -6,7 +6,6 @@ import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
-import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -78,7 +77,7 @@ final class ResendWindows {
         return number > 0 && number > getLong(account, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
     }
 
-    void record(long account, Request request, long answer) {
+    void record(long account, Incoming request, long answer) {
         long entry = entries.edit(indexOf(account, request.number), 2);
         long hash = hash(request);
         putLong(entry, 0, hash);
@@ -103,12 +102,11 @@ final class ResendWindows {
         return place > sent.lastAnswered(group) ? PENDING : accepted(group, place);
     }
 
-    /** See {@link Worklist}. */
-    long touch(long account, long number) {
-        return entries.get(indexOf(account, number));
+    long lineOf(long account, long number) {
+        return entries.lineOf(indexOf(account, number));
     }
 
-    boolean hasSameContent(long account, Request request) {
+    boolean hasSameContent(long account, Incoming request) {
         return entries.get(indexOf(account, request.number)) == hash(request);
     }
 
@@ -117,9 +115,9 @@ final class ResendWindows {
     }
 
     /** Each step is reversible, so a change in any one field always shows. */
-    private static long hash(Request request) {
-        int choices = request.action.ordinal() << 3 | request.tif.ordinal() << 1 | (request.buy ? 1 : 0);
-        long hash = stir((long) request.instrument << Integer.SIZE | choices);
+    private static long hash(Incoming request) {
+
+        long hash = stir((long) request.instrument << Integer.SIZE | request.head);
         return stir(stir(hash + request.price) + request.quantity) + request.target;
     }
 

@@ -1,9 +1,10 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Result;
+import io.kestrel.protocol.FlatResult;
+import io.kestrel.state.Prefetcher;
 
 /**
- * Pulls into the cache what the next results will need: see {@link Worklist}. It only reads. The orders that they name
+ * Pulls into the cache what the next results will need, as {@link RequestLookahead} does. The orders that they name
  * are counted from 0: each result's own, and after it a fill's maker.
  */
 final class ResultLookahead {
@@ -14,14 +15,16 @@ final class ResultLookahead {
 
     private final int[] slots = new int[2 * Worklist.MESSAGES];
     private final long[] requests = new long[slots.length];
-    private final int[] records = new int[slots.length];
-    private final Worklist named = new Worklist();
-    private final Worklist buying = new Worklist();
-    private final Worklist selling = new Worklist();
-    private final Worklist emptying = new Worklist();
+    private final long[] records = new long[slots.length];
+    private final int[] emptying = new int[slots.length];
+    /** The order that each fill names first. */
+    private final int[] takers = new int[Worklist.MESSAGES];
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private long touched;
+    private final Worklist named = new Worklist();
+    private final int[] sellers = new int[Worklist.MESSAGES];
+    private final Worklist buying = new Worklist();
+
+    private final Prefetcher lines = new Prefetcher(6 * Worklist.MESSAGES);
 
     ResultLookahead(OmsState state) {
         accounts = state.accounts;
@@ -30,14 +33,24 @@ final class ResultLookahead {
         pages = state.pages;
     }
 
-    void run(Result[] results, int count) {
-        list(results, count);
-        long sum = named.touch(pages.index()) + accounts.touch(slots, named.size) + buying.touch(holdings.index());
-        named.resolve(pages.index());
-        buying.resolve(holdings.index());
-        sum += touchPages() + touchProceeds();
-        sum += touchOrders() + touchNeighbours();
-        touched = sum + touchFunds();
+    void run(FlatResult[] results, int count) {
+        name(results, count);
+        lines.fetch();
+
+        listAccounts();
+        named.locate(pages.index(), lines);
+        listBuyersBuckets(results);
+        lines.fetch();
+
+        listPages();
+        listProceeds();
+        lines.fetch();
+
+        listOrders();
+        lines.fetch();
+
+        listFunds();
+        lines.fetch();
     }
 
     /** Exact, because results open no accounts. */
@@ -49,72 +62,82 @@ final class ResultLookahead {
         return named.keys[order];
     }
 
-    private void list(Result[] results, int count) {
-        named.size = buying.size = selling.size = emptying.size = 0;
+    /** Leaves each account where its slot will be. A maker is written for every result, and kept only for a fill. */
+    private void name(FlatResult[] results, int count) {
+        int size = 0;
+        int fills = 0;
         for (int at = 0; at < count; at++) {
-            Result result = results[at];
-            int slot = name(result.account, result.request);
-            if (result.kind == Result.Kind.FILL) {
-                int maker = name(result.makerAccount, result.makerRequest);
-                int buyer = maker ^ ((slot ^ maker) & -(result.takerBuys ? 1 : 0));
-                buying.addIf(1, Holdings.hash(buyer, result.instrument), at);
-                selling.addIf(1, slot ^ maker ^ buyer, at);
-            }
+            FlatResult result = results[at];
+            slots[size] = result.account;
+            requests[size] = result.request;
+            slots[size + 1] = result.makerAccount;
+            requests[size + 1] = result.makerRequest;
+            takers[fills] = size;
+            buying.owners[fills] = at;
+            int isFill = 1 - Worklist.isNonZero(result.kind - FlatResult.FILL);
+            fills += isFill;
+            size += 1 + isFill;
+        }
+        named.size = size;
+        buying.size = fills;
+        for (int at = 0; at < size; at++) {
+            lines.add(accounts.lineOfSlot(slots[at]));
         }
     }
 
-    private int name(int account, long request) {
-        int slot = accounts.slot(account);
-        slots[named.size] = slot;
-        requests[named.size] = request;
-        named.keys[named.size++] = OrderPages.hash(slot, request);
-        return slot;
-    }
-
-    private long touchPages() {
-        long sum = 0;
+    private void listAccounts() {
         for (int at = 0; at < named.size; at++) {
-            sum += pages.count(named.keys[at]);
+            int slot = accounts.slot(slots[at]);
+            slots[at] = slot;
+            lines.add(accounts.view(slot));
+            named.keys[at] = OrderPages.hash(slot, requests[at]);
         }
-        return sum;
     }
 
-    private long touchProceeds() {
-        long sum = 0;
+    private void listBuyersBuckets(FlatResult[] results) {
         for (int at = 0; at < buying.size; at++) {
-            sum += holdings.available(buying.keys[at]) + holdings.available(holdings.cash(selling.keys[at]));
+            FlatResult fill = results[buying.owners[at]];
+            buying.keys[at] = Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], fill.instrument);
+            sellers[at] = slots[takers[at] + fill.takerBuys];
         }
-        return sum;
+        buying.locate(holdings.index(), lines);
     }
 
-    private long touchOrders() {
+    private void listPages() {
+        named.resolve(pages.index());
+        for (int at = 0; at < named.size; at++) {
+            lines.add(pages.lineOf(named.keys[at]));
+        }
+    }
+
+    private void listProceeds() {
+        buying.resolve(holdings.index());
+        for (int at = 0; at < buying.size; at++) {
+            lines.add(holdings.lineOf(buying.keys[at]));
+            lines.add(holdings.lineOf(holdings.cash(sellers[at])));
+        }
+    }
+
+    /** Also the neighbours of the pages that will be dropped. */
+    private void listOrders() {
+        int dropped = 0;
         for (int at = 0; at < named.size; at++) {
             int page = named.keys[at];
-            records[at] = pages.order(page, requests[at]);
-            emptying.addIf(1 - Worklist.isNonZero(pages.count(page) - 1), page, at);
+            records[at] = orders.view(pages.order(page, requests[at]));
+            lines.add(records[at]);
+            emptying[dropped] = page;
+            dropped += (1 - Worklist.isNonZero(pages.count(page) - 1)) & Worklist.isNonZero(pages.newer(page));
         }
-        long sum = 0;
-        for (int at = 0; at < named.size; at++) {
-            sum += OpenOrders.open(orders.view(records[at]));
+        for (int at = 0; at < dropped; at++) {
+            lines.add(pages.lineOf(pages.older(emptying[at])));
+            lines.add(pages.lineOf(pages.newer(emptying[at])));
         }
-        return sum;
     }
 
-    private long touchNeighbours() {
-        long sum = 0;
-        for (int at = 0; at < emptying.size; at++) {
-            int page = emptying.keys[at];
-            sum += pages.count(pages.older(page)) + pages.count(pages.newer(page));
-        }
-        return sum;
-    }
-
-    private long touchFunds() {
-        long sum = 0;
+    private void listFunds() {
         for (int at = 0; at < named.size; at++) {
-            long record = orders.view(records[at]);
-            sum += holdings.available(OpenOrders.holding(record)) + orders.filled(record);
+            lines.add(holdings.lineOf(OpenOrders.holding(records[at])));
+            lines.add(orders.lineOfTotals(records[at]));
         }
-        return sum;
     }
 }

@@ -1,14 +1,11 @@
 package io.kestrel.oms;
 
-import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Trade;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +24,13 @@ final class Settlement {
     private final MatchingLink matching;
     private final Reporter reporter;
     private final Outbox trades;
-    private final ResultChains chains;
-    private final Reader messages = new Reader();
-    private final Reader message = new Reader();
-    private final Result[] next = new Result[Worklist.MESSAGES];
+
+    private final ResultReader results;
     private final ResultLookahead lookahead;
     private final Trade trade = new Trade();
 
     Settlement(int omsGroup, OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
-        chains = new ResultChains(omsGroup, state.memory);
+        results = new ResultReader(omsGroup, state.memory);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
@@ -45,74 +40,53 @@ final class Settlement {
         this.reporter = reporter;
         this.trades = trades;
         lookahead = new ResultLookahead(state);
-        Arrays.setAll(next, unused -> new Result());
     }
 
     /** Results wait for the receipts before them, so that an answer always precedes its executions. */
     NodeMessage.@Nullable Refusal onResults(int group, Excerpt excerpt) {
-        long lastSequence = chains.inspect(group, excerpt);
-        if (lastSequence == ResultChains.BROKEN) {
+        long lastSequence = results.open(group, excerpt);
+        if (lastSequence == ResultReader.BROKEN) {
             return NodeMessage.Refusal.INCOMPLETE;
         }
         if (lastSequence > matching.receiptedThrough(group)) {
             return NodeMessage.Refusal.NOT_WANTED;
         }
-        long resultId = 0;
-        messages.wrap(excerpt.messages());
-        while (messages.remaining() > 0) {
-            int count = decodeSome();
-            lookahead.run(next, count);
-            resultId = apply(group, excerpt, resultId, count);
+        for (int count = results.readSome(); count > 0; count = results.readSome()) {
+            lookahead.run(results.next, count);
+            apply(group, count);
         }
         sent.advanceTo(group, lastSequence);
-        chains.advance(group, excerpt);
+        results.advance(group, excerpt);
         holdings.raiseVersion();
         return null;
     }
 
-    /** What does not decode becomes a result for account 0, which no group has. */
-    private int decodeSome() {
-        int count = 0;
-        for (; count < next.length && messages.nextMessage(message); count++) {
-            try {
-                next[count].read(message);
-            } catch (MalformedException e) {
-                next[count].account = 0;
-                next[count].sequence = 0;
-            }
-        }
-        return count;
-    }
-
-    /** Returns the ID of the last result. {@code named} counts orders as {@link ResultLookahead} does. */
-    private long apply(int group, Excerpt excerpt, long previousId, int count) {
-        long resultId = previousId;
+    /** {@code named} counts orders as {@link ResultLookahead} does. */
+    private void apply(int group, int count) {
         for (int at = 0, named = 0; at < count; at++, named++) {
-            Result result = next[at];
-            resultId = chains.idOf(group, excerpt, resultId, result.to);
+            FlatResult result = results.next[at];
             if (result.account == 0) {
                 venue.count(Venue.STRAY_RESULTS);
-                named += result.kind == Result.Kind.FILL ? 1 : 0;
-            } else if (result.kind == Result.Kind.FILL) {
+                named += result.kind == FlatResult.FILL ? 1 : 0;
+            } else if (result.kind == FlatResult.FILL) {
                 if (settle(named, result, false)) {
-                    emitTrade(group, resultId, result);
+                    emitTrade(group, results.ids[at], result);
                 }
                 settle(++named, result, true);
             } else {
                 release(named, result, group);
             }
         }
-        return resultId;
     }
 
-    private boolean settle(int named, Result fill, boolean maker) {
+    private boolean settle(int named, FlatResult fill, boolean maker) {
         int slot = lookahead.slot(named);
         if (slot == Pool.NONE) {
             return false;
         }
         int order = orders.find(slot, maker ? fill.makerRequest : fill.request, lookahead.likelyPage(named));
         long record = orders.view(order);
-        boolean buys = fill.takerBuys != maker;
+        boolean buys = (fill.takerBuys != 0) != maker;
         long cost = RequestDesk.cost(fill.price, fill.quantity);
         long betterBy = buys ? OpenOrders.price(record) - fill.price : fill.price - OpenOrders.price(record);
         if (!covers(record, fill) || OpenOrders.buys(record) != buys || cost <= 0 || betterBy < 0) {
@@ -130,7 +104,7 @@ final class Settlement {
         return true;
     }
 
-    private void release(int named, Result result, int group) {
+    private void release(int named, FlatResult result, int group) {
         int slot = lookahead.slot(named);
         if (slot == Pool.NONE) {
             return;
@@ -139,7 +113,7 @@ final class Settlement {
         int order = orders.find(slot, result.request, lookahead.likelyPage(named));
         long record = orders.view(order);
         long lots = result.quantity;
-        if (result.kind == Result.Kind.MISSED) {
+        if (result.kind == FlatResult.MISSED) {
             reporter.missed(account, result);
             // Only a replace has an order of its own, which never reached the book.
             lots = OpenOrders.open(record);
@@ -156,18 +130,18 @@ final class Settlement {
         }
     }
 
-    private static boolean covers(long order, Result result) {
+    private static boolean covers(long order, FlatResult result) {
         return result.quantity > 0
                 && result.quantity <= OpenOrders.open(order)
                 && result.instrument == OpenOrders.instrument(order);
     }
 
-    private void emitTrade(int group, long resultId, Result fill) {
+    private void emitTrade(int group, long resultId, FlatResult fill) {
         trade.matchingGroup = group;
         trade.resultId = resultId;
         trade.instrument = fill.instrument;
-        trade.buyer = fill.takerBuys ? fill.account : fill.makerAccount;
-        trade.seller = fill.takerBuys ? fill.makerAccount : fill.account;
+        trade.buyer = fill.takerBuys != 0 ? fill.account : fill.makerAccount;
+        trade.seller = fill.takerBuys != 0 ? fill.makerAccount : fill.account;
         trade.price = fill.price;
         trade.quantity = fill.quantity;
         trade.write(trades.begin());

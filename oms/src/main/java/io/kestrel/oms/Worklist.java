@@ -1,12 +1,9 @@
 package io.kestrel.oms;
 
 import io.kestrel.state.HashIndex;
+import io.kestrel.state.Prefetcher;
 
-/**
- * What some messages of a batch will need from one table. A message follows several pointers into gigabytes, and a cache
- * miss takes some 200 ns alone but under 10 ns among many. So each step is taken for all of the messages in one tight
- * loop, with no branch on what it reads. Findings are only hints, which whoever uses them checks.
- */
+/** Some of a batch's messages, and what each will need from one table. */
 final class Worklist {
     /** The most messages at a time. */
     static final int MESSAGES = 128;
@@ -20,26 +17,15 @@ final class Worklist {
     private final int[] homes = new int[keys.length];
     int size;
 
-    /** {@code wanted} is 1 or 0, so that choosing takes no branch. */
-    void addIf(int wanted, int key, int owner) {
-        keys[size] = key;
-        owners[size] = owner;
-        size += wanted;
-    }
-
-    /** Reads each hash's place in an index. Add the result into a field, or the compiler drops the reads. */
-    long touch(HashIndex index) {
+    /** Lists each hash's place in an index. */
+    void locate(HashIndex index, Prefetcher lines) {
         for (int at = 0; at < size; at++) {
             homes[at] = index.home(keys[at]);
+            lines.add(index.lineOf(homes[at]));
         }
-        long sum = 0;
-        for (int at = 0; at < size; at++) {
-            sum += index.touch(homes[at]);
-        }
-        return sum;
     }
 
-    /** After {@link #touch}, turns each hash into its likely record. */
+    /** After {@link #locate}, turns each hash into its likely record. */
     void resolve(HashIndex index) {
         for (int at = 0; at < size; at++) {
             keys[at] = index.firstRecord(homes[at], keys[at]);

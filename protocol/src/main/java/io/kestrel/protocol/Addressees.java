@@ -25,6 +25,11 @@ public final class Addressees {
     /** How far the last sequence given to the maker's group lies before the result's. */
     public long makerLag;
 
+    /** Whether a result with this first byte has these fields. */
+    public static boolean areIn(int head) {
+        return (head & NAMED) != 0;
+    }
+
     /** Looks only as far into an encoded result as it must. */
     static boolean include(int wanted, DirectBuffer messages, int offset, int length) {
         int head = length < 3 ? 0 : messages.getByte(offset);

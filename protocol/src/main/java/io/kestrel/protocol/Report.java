@@ -44,6 +44,7 @@ public final class Report {
 
     private static final Kind[] KINDS = Kind.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final int MAX_BYTES = 12 * Varints.MAX_BYTES;
     private static final int KIND_MASK = 15;
     private static final int BUY = 16;
     private static final int MAKER = 32;
@@ -92,36 +93,43 @@ public final class Report {
 
     /** Writes the fields of its kind, and ignores the others. */
     public void write(Writer out) {
-        boolean execution = kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED;
-        int flags = execution ? (buy ? BUY : 0) | (filled != 0 ? TRADED : 0) : 0;
-        flags |= kind == Kind.FILL && maker ? MAKER : 0;
-        out.varint(account).u8(kind.ordinal() | flags);
-        if (kind.isNumbered()) {
-            out.varint(number).varint(request);
-        }
-        if (execution) {
-            writeExecution(out);
-        } else if (kind == Kind.ACCEPTED) {
-            out.varint(group).varint(sequence);
-        } else {
+        if (kind == Kind.ACCEPTED) {
+            byte[] bytes = out.room(MAX_BYTES);
+            int at = Varints.put(bytes, writeStart(bytes, out.length(), 0), (long) group);
+            out.extendTo(Varints.putWide(bytes, at, sequence));
+        } else if (kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED) {
+            out.extendTo(writeExecution(out.room(MAX_BYTES), out.length()));
+        } else if (kind.isNumbered()) {
+            out.extendTo(writeStart(out.room(MAX_BYTES), out.length(), 0));
             writeRareKind(out);
+        } else {
+            writeRareKind(out.varint(account).u8(kind.ordinal()));
         }
     }
 
-    private void writeExecution(Writer out) {
-        out.varint(instrument).varint(orderPrice).varint(quantity);
+    /** Of a numbered report. These methods return where they end. */
+    private int writeStart(byte[] bytes, int start, int flags) {
+        int at = Varints.put(bytes, start, (long) account);
+        bytes[at] = (byte) (kind.ordinal() | flags);
+        return Varints.put(bytes, Varints.put(bytes, at + 1, number), request);
+    }
+
+    private int writeExecution(byte[] bytes, int start) {
+        int flags = (buy ? 1 : 0) * BUY | (filled != 0 ? TRADED : 0) | (kind == Kind.FILL && maker ? MAKER : 0);
+        int at = Varints.put(bytes, writeStart(bytes, start, flags), (long) instrument);
+        at = Varints.put(bytes, at, orderPrice);
+        at = Varints.put(bytes, at, quantity);
         if (kind != Kind.CANCELLED) {
-            out.varint(open);
+            at = Varints.put(bytes, at, open);
         }
         if (filled != 0) {
-            out.varint(filled).varint(improvement);
+            at = Varints.put(bytes, Varints.put(bytes, at, filled), improvement);
         }
         if (kind != Kind.FILL) {
             // A cause follows its order, mostly closely.
-            out.varint(cause == 0 ? 0 : cause - request + 1);
-        } else if (!maker) {
-            out.varint(buy ? orderPrice - price : price - orderPrice);
+            return Varints.put(bytes, at, cause == 0 ? 0 : cause - request + 1);
         }
+        return maker ? at : Varints.put(bytes, at, buy ? orderPrice - price : price - orderPrice);
     }
 
     private void writeRareKind(Writer out) {

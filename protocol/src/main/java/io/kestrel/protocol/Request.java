@@ -25,9 +25,13 @@ public final class Request {
         return action != Action.NEW && action != Action.CANCEL_ALL;
     }
 
+    int head() {
+        return action.ordinal() | (entersOrder() ? tif.ordinal() << 3 | (buy ? 1 << 5 : 0) : 0);
+    }
+
     public void write(Writer out) {
         boolean enters = entersOrder();
-        out.u8(action.ordinal() | (enters ? tif.ordinal() << 3 | (buy ? 1 << 5 : 0) : 0));
+        out.u8(head());
         out.varint(account).varint(number).varint(instrument);
         if (enters) {
             out.varint(price);

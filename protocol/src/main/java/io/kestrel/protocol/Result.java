@@ -37,13 +37,17 @@ public final class Result {
 
     public void write(Writer out) {
         to.write(kind.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);
-        out.varint(sequence).varint(instrument).varint(account).varint(request);
+        byte[] bytes = out.room(8 * Varints.MAX_BYTES);
+        int at = Varints.putWide(bytes, out.length(), sequence);
+        at = Varints.put(bytes, at, (long) instrument);
+        at = Varints.put(bytes, at, (long) account);
+        at = Varints.put(bytes, at, request);
         if (kind == Kind.FILL) {
-            out.varint(makerAccount).varint(makerRequest).varint(price);
+            at = Varints.put(bytes, at, (long) makerAccount);
+            at = Varints.put(bytes, at, makerRequest);
+            at = Varints.put(bytes, at, price);
         }
-        if (kind != Kind.MISSED) {
-            out.varint(quantity);
-        }
+        out.extendTo(kind == Kind.MISSED ? at : Varints.put(bytes, at, quantity));
     }
 
     public Result read(Reader in) {

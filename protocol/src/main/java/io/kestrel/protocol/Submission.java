@@ -1,7 +1,5 @@
 package io.kestrel.protocol;
 
-import io.kestrel.platform.MalformedException;
-
 /**
  * One item of a {@link NodeMessage.Submit} batch. The static methods append an item, with its length byte, to a batch;
  * an instance reads them. Submitting an item again is harmless, so after a change of leader a gateway sends every
@@ -35,10 +33,7 @@ public final class Submission {
 
     public Kind kind = Kind.REQUEST;
     public final Request request = new Request();
-    /** Where the request's own bytes lie in the batch. */
-    public int requestOffset;
 
-    public int requestBytes;
     public int account;
     public long session;
     public long token;
@@ -99,24 +94,9 @@ public final class Submission {
     /** Reads one item, without its length byte. Only the fields of its kind are set. */
     public Submission read(Reader in) {
         session = in.varint();
-        if (session == 0) {
-            kind = in.choice(KINDS);
-            readOtherKind(in);
-            return this;
-        }
-        // The collector makes every store of a reference cost a memory fence.
-        if (kind != Kind.REQUEST) {
-            kind = Kind.REQUEST;
-        }
-        requestOffset = in.position();
-        account = request.read(in).account;
-        requestBytes = in.position() - requestOffset;
-        return this;
-    }
-
-    private void readOtherKind(Reader in) {
+        kind = session != 0 ? Kind.REQUEST : in.choice(KINDS);
         switch (kind) {
-            case REQUEST -> throw new MalformedException("a request has no session");
+            case REQUEST -> account = request.read(in).account;
             case LOGIN -> {
                 account = in.count();
                 token = in.varint();
@@ -131,5 +111,6 @@ public final class Submission {
             }
             case LEASE -> gateway = in.varint();
         }
+        return this;
     }
 }

@@ -13,13 +13,14 @@ public final class Trade {
     public long quantity;
 
     public void write(Writer out) {
-        out.varint(matchingGroup)
-                .varint(resultId)
-                .varint(instrument)
-                .varint(buyer)
-                .varint(seller)
-                .varint(price)
-                .varint(quantity);
+        byte[] bytes = out.room(7 * Varints.MAX_BYTES);
+        int at = Varints.put(bytes, out.length(), (long) matchingGroup);
+        at = Varints.putWide(bytes, at, resultId);
+        at = Varints.put(bytes, at, (long) instrument);
+        at = Varints.put(bytes, at, (long) buyer);
+        at = Varints.put(bytes, at, (long) seller);
+        at = Varints.put(bytes, at, price);
+        out.extendTo(Varints.put(bytes, at, quantity));
     }
 
     public Trade read(Reader in) {

@@ -6,14 +6,21 @@ import java.nio.ByteOrder;
 
 /**
  * Varints of up to four bytes, handled as one little-endian word. A loop over the bytes would end at a place that the
- * processor often guesses wrong.
+ * processor often guesses wrong. The wide methods do the same for eight bytes, for sequences and IDs, which outgrow four.
  */
 public final class Varints {
+    /** The room that writing any one number needs. */
+    public static final int MAX_BYTES = 10;
+
     /** Values below 2 to this power fit. */
     public static final int BITS = 28;
 
     private static final int MORE = 0x80808080;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final long WIDE_MORE = 0x8080808080808080L;
+    private static final VarHandle WIDE_WORDS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Varints() {}
 
@@ -41,6 +48,48 @@ public final class Varints {
         spread += spread & -0x800000;
         int lastByteShift = (Integer.numberOfLeadingZeros(spread | 1) ^ 31) & 24;
         WORDS.set(bytes, at, spread | (MORE & ((1 << lastByteShift) - 1)));
+        return at + (lastByteShift >>> 3) + 1;
+    }
+
+    /** The same for any number. */
+    public static int put(byte[] bytes, int at, long value) {
+        return value >>> BITS == 0 ? put(bytes, at, (int) value) : putByBytes(bytes, at, value);
+    }
+
+    private static int putByBytes(byte[] bytes, int start, long value) {
+        int at = start;
+        for (; (value & ~0x7FL) != 0; value >>>= 7) {
+            bytes[at++] = (byte) (value | 0x80);
+        }
+        bytes[at] = (byte) value;
+        return at + 1;
+    }
+
+    static long wideWordAt(byte[] bytes, int at) {
+        return (long) WIDE_WORDS.get(bytes, at);
+    }
+
+    static int wideBytes(long word) {
+        return (Long.numberOfTrailingZeros(~word & WIDE_MORE) >>> 3) + 1;
+    }
+
+    static long decodeWide(long word) {
+        long ends = ~word & WIDE_MORE;
+        long own = word & (ends ^ (ends - 1));
+        long pairs = (own & 0x007F007F007F007FL) | (own & 0x7F007F007F007F00L) >>> 1;
+        long fours = (pairs & 0x00003FFF00003FFFL) | (pairs & 0x3FFF00003FFF0000L) >>> 2;
+        return (fours & 0xFFFFFFFL) | (fours >>> Integer.SIZE) << BITS;
+    }
+
+    static int putWide(byte[] bytes, int at, long value) {
+        if (value >>> (2 * BITS) != 0) {
+            return putByBytes(bytes, at, value);
+        }
+        long spread = (value & 0xFFFFFFFL) | (value >>> BITS) << Integer.SIZE;
+        spread += (spread & 0x0FFFC0000FFFC000L) * 3;
+        spread += spread & 0x3F803F803F803F80L;
+        int lastByteShift = (Long.numberOfLeadingZeros(spread | 1) ^ 63) & 56;
+        WIDE_WORDS.set(bytes, at, spread | (WIDE_MORE & ((1L << lastByteShift) - 1)));
         return at + (lastByteShift >>> 3) + 1;
     }
 }

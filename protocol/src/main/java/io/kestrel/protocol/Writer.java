@@ -12,7 +12,6 @@ public final class Writer {
     /** The longest message between {@link #beginMessage} and {@link #endMessage}. */
     public static final int MAX_MESSAGE_BYTES = 255;
 
-    private static final int MAX_VARINT_BYTES = 10;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -50,34 +49,29 @@ public final class Writer {
     }
 
     public Writer varint(long value) {
-        reserve(MAX_VARINT_BYTES);
-        if (value >>> Varints.BITS == 0) {
-            length = Varints.put(bytes, length, (int) value);
-        } else {
-            varintByBytes(value);
-        }
+        length = Varints.put(room(Varints.MAX_BYTES), length, value);
         return this;
     }
 
-    private void varintByBytes(long value) {
-        byte[] to = bytes;
-        int at = length;
-        for (; (value & ~0x7FL) != 0; value >>>= 7) {
-            to[at++] = (byte) (value | 0x80);
-        }
-        to[at] = (byte) value;
-        length = at + 1;
+    /** The array, with room for this many bytes from {@link #length} on. Write there, and then call {@link #extendTo}. */
+    byte[] room(int count) {
+        reserve(count);
+        return bytes;
     }
 
-    /** For a few bytes of a reader's buffer, which are quicker to copy a word at a time. */
-    public Writer bytes(Reader from, int offset, int count) {
-        DirectBuffer source = from.buffer();
-        if (count > 2 * Long.BYTES || offset > source.capacity() - 2 * Long.BYTES) {
-            return bytes(source, offset, count);
+    void extendTo(int newLength) {
+        length = newLength;
+    }
+
+    /** For a few bytes of a {@link PaddedCopy}, which are quicker to copy a word at a time. */
+    public Writer bytes(byte[] padded, int offset, int count) {
+        byte[] to = room(count + 2 * Long.BYTES);
+        if (count > 2 * Long.BYTES) {
+            System.arraycopy(padded, offset, to, length, count);
+        } else {
+            WORDS.set(to, length, (long) WORDS.get(padded, offset));
+            WORDS.set(to, length + Long.BYTES, (long) WORDS.get(padded, offset + Long.BYTES));
         }
-        reserve(2 * Long.BYTES);
-        WORDS.set(bytes, length, source.getLong(offset));
-        WORDS.set(bytes, length + Long.BYTES, source.getLong(offset + Long.BYTES));
         length += count;
         return this;
     }

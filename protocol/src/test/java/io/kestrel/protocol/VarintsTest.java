@@ -20,6 +20,9 @@ class VarintsTest {
                 Writer out = new Writer().varint(value);
                 assertThat(out.length()).isEqualTo((bits + 6) / 7);
                 assertThat(new Reader().wrap(out.view()).varint()).isEqualTo(value);
+                byte[] wide = new byte[Varints.MAX_BYTES];
+                assertThat(Arrays.copyOf(wide, Varints.putWide(wide, 0, value)))
+                        .isEqualTo(Writer.copyOf(out.view()).byteArray());
                 Reader followed = new Reader().wrap(out.varint(0).varint(-1).view());
                 assertThat(List.of(followed.varint(), followed.varint(), followed.varint()))
                         .containsExactly(value, 0L, -1L);
@@ -38,11 +41,13 @@ class VarintsTest {
     void aShortCopyTakesOnlyItsOwnBytes() {
         byte[] source = new byte[40];
         new SplittableRandom(1).nextBytes(source);
-        Reader from = new Reader().wrap(new UnsafeBuffer(source));
+        PaddedCopy from = new PaddedCopy();
+        from.copy(new UnsafeBuffer(source));
         for (int offset = 0; offset <= source.length; offset++) {
             for (int count = 0; offset + count <= source.length; count++) {
-                assertThat(Writer.copyOf(
-                                        new Writer(1).bytes(from, offset, count).view())
+                assertThat(Writer.copyOf(new Writer(1)
+                                        .bytes(from.bytes(), offset, count)
+                                        .view())
                                 .byteArray())
                         .isEqualTo(Arrays.copyOfRange(source, offset, offset + count));
             }

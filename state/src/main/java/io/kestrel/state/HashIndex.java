@@ -93,12 +93,9 @@ public final class HashIndex {
         return slot == END ? Pool.NONE : record(slot);
     }
 
-    /**
-     * Reads a {@link #home}. Doing so for a whole batch first lets its cache misses overlap. Add the
-     * results into a field, or the compiler drops the read.
-     */
-    public long touch(int home) {
-        return buckets.get(home);
+    /** The address of a {@link #home}, for a {@link Prefetcher}. */
+    public long lineOf(int home) {
+        return buckets.addressOf(home);
     }
 
     public void add(int hash, int record) {

@@ -15,6 +15,11 @@ public final class IntArray extends Region {
         return Fields.getInt(addressOf(index >> 1), index & 1);
     }
 
+    /** For a {@link Prefetcher}. */
+    public long lineOf(int index) {
+        return addressOf(index >> 1);
+    }
+
     public void set(int index, int value) {
         Fields.putInt(editAt(index >> 1, 1), index & 1, value);
     }

@@ -12,6 +12,11 @@ public final class LongArray extends Region {
         return read(index);
     }
 
+    /** For a {@link Prefetcher}. */
+    public long lineOf(int index) {
+        return addressOf(index);
+    }
+
     public void set(int index, long value) {
         write(index, value);
     }

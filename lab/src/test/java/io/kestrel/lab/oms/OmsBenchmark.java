@@ -34,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -175,7 +176,7 @@ final class OmsBenchmark {
         outputs.forEach(MemoryOutbox::clear);
         long[] passNs = new long[3];
         long[] bytes = new long[outputs.size()];
-        long worstNs = 0;
+        Histogram roundNs = new Histogram(3);
         long allocated = 0;
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         for (Round round : rounds) {
@@ -193,7 +194,7 @@ final class OmsBenchmark {
             passNs[0] += submittedNs - startNs;
             passNs[1] += answeredNs - submittedNs;
             passNs[2] += endNs - answeredNs;
-            worstNs = Math.max(worstNs, endNs - startNs);
+            roundNs.recordValue(endNs - startNs);
             for (int at = 0; at < bytes.length; at++) {
                 bytes[at] += outputs.get(at).written().capacity();
                 outputs.get(at).clear();
@@ -205,14 +206,16 @@ final class OmsBenchmark {
         double count = requests - requests % batchSize;
         System.out.printf(
                 Locale.ROOT,
-                "%s: %.0f ns a request (submit %.0f, receipt %.0f, results %.0f); worst round %.1f ms; %d open;"
+                "%s: %.0f ns a request (submit %.0f, receipt %.0f, results %.0f), %.0f in the median round;"
+                        + " worst round %.1f ms; %d open;"
                         + " bytes in batches %.1f, results %.1f, orders %.1f, reports %.1f, trades %.1f, allocated %.1f%n",
                 phase,
                 (passNs[0] + passNs[1] + passNs[2]) / count,
                 passNs[0] / count,
                 passNs[1] / count,
                 passNs[2] / count,
-                worstNs / 1e6,
+                (double) roundNs.getValueAtPercentile(50) / batchSize,
+                roundNs.getMaxValue() / 1e6,
                 oms.openOrders(),
                 rounds.stream().mapToLong(round -> round.batch.capacity()).sum() / count,
                 rounds.stream()

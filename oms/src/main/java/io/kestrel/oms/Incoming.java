@@ -1,0 +1,31 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.FlatRequest;
+import io.kestrel.protocol.Varints;
+
+/** A request of a gateway's batch, and what {@link RequestLookahead} found for it. */
+final class Incoming extends FlatRequest {
+    /** Never zero. */
+    long session;
+
+    /** With {@link #end}: where the request's own bytes lie in the batch. */
+    int start;
+
+    int end;
+
+    /** Exact, because no account is opened between finding it and using it. */
+    int slot;
+
+    /** The holding that an order will probably freeze. */
+    int likelyFunds;
+
+    /** Reads an item of a batch, or returns false if it is no request or {@link #read} cannot. */
+    boolean readItem(byte[] batch, int itemStart, int itemEnd) {
+        int word = Varints.wordAt(batch, itemStart);
+        int length = Varints.bytes(word);
+        session = Varints.decode(word);
+        start = itemStart + length;
+        end = itemEnd;
+        return session != 0 && length <= Integer.BYTES && read(batch, start, end);
+    }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.protocol;
+
+/** A {@link Result} without its {@link Addressees}, in the manner of {@link FlatRequest}. */
+@SuppressWarnings("EnumOrdinal") // As on the wire.
+public final class FlatResult {
+    public static final int FILL = Result.Kind.FILL.ordinal();
+    public static final int CANCELLED = Result.Kind.CANCELLED.ordinal();
+    public static final int MISSED = Result.Kind.MISSED.ordinal();
+
+    public int kind;
+    public long sequence;
+    public int instrument;
+    public int account;
+    public long request;
+    public long quantity;
+
+    // Set only by a fill.
+    /** One or zero. */
+    public int takerBuys;
+
+    public int makerAccount;
+    public long makerRequest;
+    public long price;
+
+    /**
+     * Reads the fields that follow the addressees, which {@link FlatRequest#PADDING_BYTES} follow in turn. Returns false
+     * if they do not fill the message, or a number is long. Then {@link Result#read} must judge it.
+     */
+    public boolean read(int head, byte[] from, int start, int end) {
+        kind = head & 3;
+        long wide = Varints.wideWordAt(from, start);
+        int length = Varints.wideBytes(wide);
+        int spare = Long.BYTES - length;
+        sequence = Varints.decodeWide(wide);
+        int at = start;
+
+        int word = Varints.wordAt(from, at += length);
+        spare |= Integer.BYTES - (length = Varints.bytes(word));
+        instrument = Varints.decode(word);
+
+        word = Varints.wordAt(from, at += length);
+        spare |= Integer.BYTES - (length = Varints.bytes(word));
+        account = Varints.decode(word);
+
+        word = Varints.wordAt(from, at += length);
+        spare |= Integer.BYTES - (length = Varints.bytes(word));
+        request = Varints.decode(word);
+
+        if (kind == FILL) {
+            takerBuys = head >>> 2 & 1;
+            word = Varints.wordAt(from, at += length);
+            spare |= Integer.BYTES - (length = Varints.bytes(word));
+            makerAccount = Varints.decode(word);
+
+            word = Varints.wordAt(from, at += length);
+            spare |= Integer.BYTES - (length = Varints.bytes(word));
+            makerRequest = Varints.decode(word);
+
+            word = Varints.wordAt(from, at += length);
+            spare |= Integer.BYTES - (length = Varints.bytes(word));
+            price = Varints.decode(word);
+        }
+        int ifQuantity = (kind - MISSED) >> 31;
+        word = Varints.wordAt(from, at += length);
+        spare |= Integer.BYTES - (length = Varints.bytes(word) & ifQuantity);
+        quantity = Varints.decode(word) & ifQuantity;
+        return spare >= 0 && at + length == end;
+    }
+
+    public void set(Result result) {
+        kind = result.kind.ordinal();
+        sequence = result.sequence;
+        instrument = result.instrument;
+        account = result.account;
+        request = result.request;
+        quantity = result.quantity;
+        takerBuys = result.takerBuys ? 1 : 0;
+        makerAccount = result.makerAccount;
+        makerRequest = result.makerRequest;
+        price = result.price;
+    }
+}

@@ -1,0 +1,60 @@
+package io.kestrel.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Whatever a flat decoder takes, the plain one must take too, and read the same. */
+class FlatDecodersTest {
+    private static final int TRIES = 40_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final PaddedCopy copy = new PaddedCopy();
+
+    @Test
+    void requests() {
+        int taken = 0;
+        for (int tries = 0; tries < TRIES; tries++) {
+            int end = randomMessage(random.nextInt(256));
+            FlatRequest flat = new FlatRequest();
+            if (flat.read(copy.bytes(), 0, end)) {
+                FlatRequest plain = new FlatRequest();
+                plain.set(new Request().read(copy.reader(0, end)));
+                assertThat(flat).usingRecursiveComparison().isEqualTo(plain);
+                taken++;
+            }
+        }
+        assertThat(taken).isBetween(500, TRIES / 2);
+    }
+
+    @Test
+    void results() {
+        int taken = 0;
+        for (int tries = 0; tries < TRIES; tries++) {
+            int head = random.nextInt(5);
+            int end = randomMessage(head);
+            FlatResult flat = new FlatResult();
+            if (flat.read(head, copy.bytes(), 1, end)) {
+                FlatResult plain = new FlatResult();
+                plain.set(new Result().read(copy.reader(0, end)));
+                assertThat(flat).usingRecursiveComparison().isEqualTo(plain);
+                taken++;
+            }
+        }
+        assertThat(taken).isBetween(500, TRIES / 2);
+    }
+
+    /** A first byte and some numbers, mostly short. Other numbers follow it, and now and then it ends in one. */
+    private int randomMessage(int head) {
+        Writer out = new Writer().u8(head);
+        int end = 1;
+        for (int field = 0, fields = random.nextInt(10); field < 12; field++) {
+            out.varint(random.nextLong() >>> (random.nextInt(8) == 0 ? random.nextInt(64) : random.nextInt(36, 64)));
+            end = field < fields ? out.length() : end;
+        }
+        copy.copy(new UnsafeBuffer(out.view()));
+        return random.nextInt(8) == 0 ? end - 1 : end;
+    }
+}
