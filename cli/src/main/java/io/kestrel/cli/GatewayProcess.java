@@ -28,13 +28,13 @@ final class GatewayProcess {
         start.serve(start.followRevocations());
     }
 
-    /** Each loop reads every report, so a gateway takes more only where cores are spare. */
+    /** Sending to traders is most of a loop's work, so a gateway takes a share of the cores that other nodes leave. */
     private static long loopCount(ClusterConfig config, NodeConfig node) {
         long gateways = config.members(NodeConfig.GATEWAY).stream()
                 .filter(gateway ->
                         gateway.address().host().equals(node.address().host()))
                 .count();
         long spareCores = Host.local().cores() - (config.nodesBeside(node) - gateways);
-        return Math.max(1, Math.min(MAX_LOOPS, spareCores * 3 / 5 / gateways));
+        return Math.max(1, Math.min(MAX_LOOPS, (spareCores * 2 / 3 + 1) / gateways));
     }
 }

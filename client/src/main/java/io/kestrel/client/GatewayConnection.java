@@ -14,6 +14,7 @@ final class GatewayConnection implements Link.Listener {
     private final Address address;
     private final Link link;
     private final Pulse pulse;
+    private final Watchdog watchdog;
     private boolean closed;
 
     GatewayConnection(TraderLoop loop, TraderSession session, Address address, Key key, int heartbeatMs) {
@@ -22,6 +23,7 @@ final class GatewayConnection implements Link.Listener {
         this.address = address;
         this.link = loop.platform.network().connect(address, key, this);
         this.pulse = new Pulse(loop.platform, loop.timers, heartbeatMs, this::beat, this::lose);
+        this.watchdog = new Watchdog(loop, this);
         // The platform limits the handshake, over which a busy gateway may take longer than a few heartbeats.
         pulse.setDeaf(true);
     }
@@ -30,7 +32,20 @@ final class GatewayConnection implements Link.Listener {
         send(TraderMessage.CODEC.write(message, loop.out.clear()));
     }
 
-    void send(Writer frame) {
+    void sendRequests(Writer frame) {
+        watchdog.onRequestsSent();
+        send(frame);
+    }
+
+    boolean awaitsAnswers() {
+        return !closed && session.unanswered() > 0;
+    }
+
+    void probe() {
+        send(new TraderMessage.Probe());
+    }
+
+    private void send(Writer frame) {
         pulse.sent();
         link.send(frame.view());
     }
@@ -59,6 +74,7 @@ final class GatewayConnection implements Link.Listener {
     @Override
     public void onFrame(Link from, DirectBuffer frame) {
         pulse.heard();
+        watchdog.heard();
         if (!closed) {
             session.onFrame(frame, this);
         }

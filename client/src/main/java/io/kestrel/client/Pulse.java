@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * One side's heartbeats on a connection. It counts its own ticks rather than reading the clock, so a pause of this
  * process is not taken for the peer's silence.
  */
-public final class Pulse {
+public final class Pulse implements Runnable {
     private static final int TICKS_PER_INTERVAL = 2;
 
     private final Platform platform;
@@ -17,7 +17,7 @@ public final class Pulse {
     private final long tickNs;
     private final Runnable beat;
     private final Consumer<String> onSilence;
-    private final Runnable tick = this::tick;
+
     private int unheardTicks;
     private int unsentTicks;
     private long tickedNs;
@@ -32,7 +32,7 @@ public final class Pulse {
         this.onSilence = onSilence;
         this.tickedNs = platform.nanoTime();
         // At a random phase, so that connections which start together do not beat together.
-        timers.at(platform.nanoTime() + platform.random().nextLong(tickNs + 1), tick);
+        timers.about(platform.nanoTime() + platform.random().nextLong(tickNs + 1), this);
     }
 
     public void heard() {
@@ -52,7 +52,9 @@ public final class Pulse {
         stopped = true;
     }
 
-    private void tick() {
+    /** One tick, for the timer. */
+    @Override
+    public void run() {
         if (stopped) {
             return;
         }
@@ -69,6 +71,6 @@ public final class Pulse {
             unsentTicks = 0;
             beat.run();
         }
-        timers.at(nowNs + tickNs, tick);
+        timers.about(nowNs + tickNs, this);
     }
 }

@@ -1,13 +1,19 @@
 package io.kestrel.client;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Runs actions when they are due, so that a loop with many sessions touches only those that need it. */
 public final class Timers {
     /** Keeps a wave of timers that were set together from delaying orders. */
-    private static final int POLL_LIMIT = 64;
+    private static final int POLL_LIMIT = 16;
     /** A saturated loop has few cycles a second, so the limit alone would starve heartbeats and logons. */
     private static final long MOST_LATE_NS = 10_000_000;
+
+    private static final long SLOT_NS = 1_000_000;
 
     private record Timer(long dueNs, long order, Runnable action) implements Comparable<Timer> {
         @Override
@@ -17,10 +23,25 @@ public final class Timers {
     }
 
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private final Long2ObjectHashMap<Slot> slots = new Long2ObjectHashMap<>();
+    private final ArrayDeque<Slot> spareSlots = new ArrayDeque<>();
     private long count;
 
     public void at(long dueNs, Runnable action) {
         timers.add(new Timer(dueNs, count++, action));
+    }
+
+    /** Up to a millisecond early. For what every connection does again and again: a millisecond's actions share a timer. */
+    public void about(long dueNs, Runnable action) {
+        long slotNs = dueNs - Math.floorMod(dueNs, SLOT_NS);
+        Slot slot = slots.get(slotNs);
+        if (slot == null) {
+            slot = spareSlots.isEmpty() ? new Slot() : spareSlots.removeLast();
+            slot.dueNs = slotNs;
+            slots.put(slotNs, slot);
+            at(slotNs, slot);
+        }
+        slot.actions.add(action);
     }
 
     public int size() {
@@ -38,6 +59,21 @@ public final class Timers {
                 return true;
             }
             timers.remove().action.run();
+        }
+    }
+
+    private final class Slot implements Runnable {
+        private final List<Runnable> actions = new ArrayList<>();
+        private long dueNs;
+
+        @Override
+        public void run() {
+            slots.remove(dueNs);
+            for (int i = 0; i < actions.size(); i++) {
+                actions.get(i).run();
+            }
+            actions.clear();
+            spareSlots.addLast(this);
         }
     }
 }

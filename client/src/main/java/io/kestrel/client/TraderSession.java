@@ -147,7 +147,7 @@ public final class TraderSession {
 
     void connect() {
         if (!ended) {
-            Address gateway = gateways.get((int) ((spread(account) + attempts++) % gateways.size()));
+            Address gateway = gateways.get(gatewayFor(attempts++));
             connection = new GatewayConnection(loop, this, gateway, key, options.heartbeatMs());
         }
     }
@@ -227,7 +227,7 @@ public final class TraderSession {
                     unanswered.get(nextToSend, loop.request).write(frame);
                 }
             }
-            to.send(frame);
+            to.sendRequests(frame);
         }
     }
 
@@ -323,6 +323,14 @@ public final class TraderSession {
                 || kind == Report.Kind.REFUSED
                 || kind == Report.Kind.RESENT
                 || kind == Report.Kind.MISNUMBERED;
+    }
+
+    /** Each round tries every gateway once. The accounts of one gateway go on to different ones, so none takes them all. */
+    private int gatewayFor(long attempt) {
+        int count = gateways.size();
+        long home = spread(account);
+        long step = attempt % count;
+        return (int) ((step == 0 ? home : home + 1 + (home / count + step) % (count - 1)) % count);
     }
 
     /** Accounts are dealt to load generators and groups by remainder, so a plain remainder would bunch them. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class BinaryConnection implements TraderPort {
     private static final long LOGON_NS = 5_000_000_000L;
 
+    private static final long REASSURE_NS = 250_000_000;
+
     /** Buffers that the connections of a loop share, so that they stay in the cache. */
     record Scratch(Reader in, Writer out, Request request) {}
 
@@ -31,6 +33,8 @@ final class BinaryConnection implements TraderPort {
     private final Link link;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
+    private boolean paused;
+    private boolean reassuring;
     private boolean closed;
 
     BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link) {
@@ -38,7 +42,7 @@ final class BinaryConnection implements TraderPort {
         this.sessions = sessions;
         this.scratch = scratch;
         this.link = link;
-        sessions.timers().at(platform.nanoTime() + LOGON_NS, () -> {
+        sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
             }
@@ -102,6 +106,19 @@ final class BinaryConnection implements TraderPort {
     public void pauseReads(boolean paused) {
         requireNonNull(pulse).setDeaf(paused);
         link.pauseReads(paused);
+        this.paused = paused;
+        if (paused && !reassuring) {
+            reassure();
+        }
+    }
+
+    /** A paused trader's probes are not read. */
+    private void reassure() {
+        reassuring = paused && !closed;
+        if (reassuring) {
+            beat(requireNonNull(session));
+            sessions.timers().about(platform.nanoTime() + REASSURE_NS, this::reassure);
+        }
     }
 
     private void logOn(DirectBuffer frame) {
@@ -125,10 +142,15 @@ final class BinaryConnection implements TraderPort {
             while (in.remaining() > 0) {
                 as.submit(scratch.request.read(in));
             }
-        } else if (TraderMessage.CODEC.decode(frame) instanceof TraderMessage.Query query) {
+            return;
+        }
+        TraderMessage message = TraderMessage.CODEC.decode(frame);
+        if (message instanceof TraderMessage.Query query) {
             as.query(query.query(), reply -> send(new TraderMessage.Reply(query.call(), reply)));
+        } else if (message instanceof TraderMessage.Probe) {
+            beat(as);
         } else {
-            throw new MalformedException("after its logon a trader sends only requests and queries");
+            throw new MalformedException("after its logon a trader sends only requests, queries and probes");
         }
     }
 

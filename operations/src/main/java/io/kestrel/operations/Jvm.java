@@ -37,8 +37,11 @@ public final class Jvm {
                 // The first touch of a page can stall a virtual machine for milliseconds.
                 "-XX:+AlwaysPreTouch",
                 "-Xmx" + node.heapMib() + "m",
-                "-Xmn" + Math.min(node.heapMib() / 4, 128) + "m",
+                "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 32 : 128) + "m",
                 "-XX:+UseG1GC",
+                // What outlives one collection, such as a connection, lives long, and copying it again lengthens each
+                // pause.
+                "-XX:MaxTenuringThreshold=0",
                 "-XX:ParallelGCThreads=" + Math.min(host.cores(), 4),
                 // A killed process closes its sockets only once its pages are freed, so fewer pages fail over sooner.
                 "-XX:+UseTransparentHugePages",

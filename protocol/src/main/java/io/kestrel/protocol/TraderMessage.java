@@ -100,4 +100,8 @@ public sealed interface TraderMessage {
     /** A gateway's last frame. */
     @Tag(9)
     record Closed(CloseCause cause, String detail) implements TraderMessage {}
+
+    /** Asks a gateway for a sign of life. One that has stopped reading this trader gives one unasked, four times a second. */
+    @Tag(10)
+    record Probe() implements TraderMessage {}
 }

@@ -182,7 +182,7 @@ public final class Session {
             close(CloseCause.MALFORMED, "a logon needs a token, and a last report and stream ID of at least 0");
             return;
         }
-        sessions.timers().at(sessions.platform.nanoTime() + LOGON_NS, () -> {
+        sessions.timers().about(sessions.platform.nanoTime() + LOGON_NS, () -> {
             if (delivery == null) {
                 close(CloseCause.UNAVAILABLE, "order management did not answer the logon in time");
             }

@@ -33,6 +33,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * unanswered. In order, a row's time is instead its turn, which comes when the turn before has been answered.
  */
 final class Lane implements DutyCycle {
+    /** Answers wait for requests, not the other way round: a burst delays sending by no more than these reads. */
+    static final int READS_PER_TURN = 16;
+
     /** Logons that may be under way at once, so that thousands of accounts do not overrun a listen queue. */
     private static final int CONNECTING = 256;
 
@@ -55,6 +58,7 @@ final class Lane implements DutyCycle {
     private final EventLoop loop;
     private final TraderLoop traders;
     private final GatewayChoice gateways;
+    private final Runnable onConnected;
     private final List<Key> keys;
     private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
     private final Request request = new Request();
@@ -74,7 +78,9 @@ final class Lane implements DutyCycle {
             Scoreboard scoreboard,
             EventLoop loop,
             Cluster cluster,
-            GatewayChoice gateways) {
+            GatewayChoice gateways,
+            Runnable onConnected) {
+        this.onConnected = onConnected;
         this.index = index;
         this.tape = tape;
         this.inOrder = inOrder;
@@ -183,7 +189,9 @@ final class Lane implements DutyCycle {
         public void onLoggedOn(TraderMessage.LoggedOn loggedOn) {
             if (shift == NOT_LOGGED_ON) {
                 shift = session.nextRequest() - 1;
-                connected++;
+                if (++connected == keys.size()) {
+                    onConnected.run();
+                }
                 scoreboard.count(index, Counter.CONNECTED);
             }
         }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -33,10 +34,20 @@ public final class Player {
         List<EventLoop> loops = new ArrayList<>();
         List<Lane> lanes = new ArrayList<>();
         GatewayChoice gateways = new GatewayChoice(cluster);
-        for (int left = parent.readInt(); left > 0; left--) {
+        int count = parent.readInt();
+        AtomicInteger connecting = new AtomicInteger(count);
+        // The tape and the connections are moved once, before the clock starts. The rest then fits in the young space.
+        Runnable onConnected = () -> {
+            if (connecting.decrementAndGet() == 0) {
+                System.gc();
+            }
+        };
+        for (int left = count; left > 0; left--) {
             int index = parent.readInt();
-            EventLoop loop = EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Player::fail);
-            Lane lane = new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster, gateways);
+            EventLoop loop =
+                    EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Lane.READS_PER_TURN, Player::fail);
+            Lane lane =
+                    new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster, gateways, onConnected);
             loop.execute(() -> loop.add(lane));
             loops.add(loop);
             lanes.add(lane);

@@ -23,6 +23,10 @@ final class PlayerProcess implements AutoCloseable {
     /** Room for a row, its answer, and its copy in a session during an outage. */
     private static final long HEAP_BYTES_PER_ROW = 256;
 
+    /** An answer, and a share of what the loops allocate. */
+    private static final long YOUNG_BYTES_PER_ROW = 40;
+
+    private static final long TAPE_BYTES_PER_ROW = 52;
     private static final long LEAST_HEAP_BYTES = 1L << 30;
 
     private final Path log = scratchFile(".log");
@@ -34,12 +38,17 @@ final class PlayerProcess implements AutoCloseable {
     PlayerProcess(Cluster cluster, Map<Integer, Tape> lanes) throws IOException {
         this.lanes = lanes;
         long rows = lanes.values().stream().mapToLong(Tape::rows).sum();
-        // The heap starts large enough for the tape and its answers, so that it need not grow while the clock runs.
+        // While the clock runs, a player should neither collect nor touch fresh memory.
+        long youngMib = ((rows * YOUNG_BYTES_PER_ROW) >> 20) + 64;
         List<String> flags = List.of(
-                "-Xms" + (((rows * HEAP_BYTES_PER_ROW) >> 21) + 128) + "m",
+                "-Xmn" + youngMib + "m",
+                "-Xms" + (youngMib + ((rows * TAPE_BYTES_PER_ROW) >> 20) + 64) + "m",
                 "-Xmx" + ((rows * HEAP_BYTES_PER_ROW + LEAST_HEAP_BYTES) >> 20) + "m",
-                "-XX:+UseZGC",
-                "-XX:ConcGCThreads=1");
+                "-XX:+UseParallelGC",
+                "-XX:SurvivorRatio=30",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages");
         process = new ProcessBuilder(Jvm.kestrel(
                         flags, List.of("player", "--config", cluster.file().toString())))
                 .redirectErrorStream(true)

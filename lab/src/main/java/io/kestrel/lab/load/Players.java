@@ -25,10 +25,12 @@ import org.agrona.collections.Int2IntHashMap;
 /** Spreads a tape's accounts over enough processes for their sockets, and enough lanes for their rate. */
 final class Players implements AutoCloseable {
     /** One lane sends far more than this, but then requests begin to queue behind each other's system calls. */
-    private static final int REQUESTS_PER_LANE_SECOND = 40_000;
+    private static final int REQUESTS_PER_LANE_SECOND = 25_000;
 
     private static final int MAX_ACCOUNTS_PER_PROCESS = 50_000;
-    private static final int CORES_PER_LANE = 4;
+    /** The rest are left to a cluster on the same machine. */
+    private static final double SHARE_OF_CORES = 0.375;
+
     private static final long US_PER_SECOND = 1_000_000;
 
     private final List<PlayerProcess> processes = new ArrayList<>();
@@ -51,7 +53,8 @@ final class Players implements AutoCloseable {
         long rate = requests() * US_PER_SECOND / Math.max(US_PER_SECOND, tape.lengthUs());
         long wanted = options.threads() > 0
                 ? options.threads()
-                : Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, Host.local().cores() / CORES_PER_LANE);
+                : Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, (long)
+                        (Host.local().cores() * SHARE_OF_CORES));
         int lanes = inOrder ? 1 : (int) Math.max(1, Math.min(wanted, accounts.length));
         laneCount = ((lanes - 1) / processCount + 1) * processCount;
         scoreboardFile.toFile().deleteOnExit();

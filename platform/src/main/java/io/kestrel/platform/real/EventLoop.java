@@ -4,6 +4,7 @@ import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
@@ -36,7 +37,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private static final long TASK_SLICE_NS = 1_000_000;
     private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
 
+    /** The duty cycles run again after this many sockets, however many more are ready. */
+    private static final int READS_PER_TURN = 256;
+
     private final Host host;
+    private final int readsPerTurn;
     private final Thread thread;
     private final ManualIoEventLoop io;
     private final TcpNetwork network;
@@ -58,11 +63,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             Consumer<String> log,
             Consumer<Throwable> fatal) {}
 
-    private EventLoop(String name, Host host) {
+    private EventLoop(String name, Host host, int readsPerTurn) {
         this.host = host;
+        this.readsPerTurn = readsPerTurn;
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(host.keys() == null);
-        io = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+        io = new ManualIoEventLoop(
+                thread, EpollIoHandler.newFactory(readsPerTurn, DefaultSelectStrategyFactory.INSTANCE));
         network = new TcpNetwork(this, io, host);
     }
 
@@ -80,8 +87,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     /** Starts a loop, on a daemon thread, that only connects. It logs to {@link System.Logger} at debug level. */
     public static EventLoop client(String name, Tls tls, Consumer<Throwable> fatal) {
+        return client(name, tls, READS_PER_TURN, fatal);
+    }
+
+    /** The same, for a program whose sending must not wait behind more than this many sockets' input. */
+    public static EventLoop client(String name, Tls tls, int readsPerTurn, Consumer<Throwable> fatal) {
         Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
-        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new Ports(), log, fatal));
+        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new Ports(), log, fatal), readsPerTurn);
     }
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
@@ -90,7 +102,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     }
 
     static EventLoop start(String name, Host host) {
-        EventLoop loop = new EventLoop(name, host);
+        return start(name, host, READS_PER_TURN);
+    }
+
+    private static EventLoop start(String name, Host host, int readsPerTurn) {
+        EventLoop loop = new EventLoop(name, host, readsPerTurn);
         loop.thread.start();
         return loop;
     }
@@ -246,15 +262,15 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy && nextTurnNs - polledNs > 0) {
             LockSupport.parkNanos(nextTurnNs - polledNs);
         }
-        io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
+        boolean workLeft = io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS) >= readsPerTurn;
         long nowNs = nanoTime();
-        nextTurnNs = nowNs + paceNs;
+        nextTurnNs = workLeft ? nowNs : nowNs + paceNs;
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
             io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
             nowNs = nanoTime();
         }
-        boolean workLeft = false;
+
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);
         }

@@ -100,6 +100,36 @@ class GatewayTest {
     }
 
     @Test
+    void aTraderWithUnansweredRequestsLeavesASilentGatewayWithinAboutASecond() {
+        TradingFloor floor = new TradingFloor();
+        Seat alice = floor.logOn(ALICE, TraderOptions.DEFAULT.withHeartbeatMs(60_000), WATCHED, OTHER);
+        floor.world.network().linksOf(floor.desk).get(0).remote().pause();
+        alice.order(10, true, GTC);
+        floor.world.runFor(1_100 * World.MILLIS);
+
+        assertThat(alice.answers).hasSize(10);
+        assertThat(alice.disconnects).singleElement().asString().contains("probe");
+    }
+
+    @Test
+    void aGatewayThatOnlyWaitsForOrderManagementIsKeptEvenByATraderItHasStoppedReading() {
+        TradingFloor floor = new TradingFloor();
+        TraderOptions options = TraderOptions.DEFAULT.withHeartbeatMs(60_000).withMaxUnanswered(1 << 20);
+        Seat flood = floor.logOn(ALICE, options, WATCHED);
+        Seat light = floor.logOn(BOB, options, WATCHED);
+        var group = floor.exchange.group("oms-1").replicas();
+        group.forEach(replica -> replica.host().pause());
+        flood.order(120_000, true, IOC);
+        light.order(1, true, GTC);
+        floor.world.runFor(2_500 * World.MILLIS);
+        group.forEach(replica -> replica.host().resume());
+        floor.await("all are answered", () -> flood.session.unanswered() + light.session.unanswered() == 0);
+
+        assertThat(flood.disconnects).isEmpty();
+        assertThat(light.disconnects).isEmpty();
+    }
+
+    @Test
     void aCrowdOfReconnectsSharesAFewScansAndThoseWhoMissedNothingNeedNone() {
         TradingFloor floor = new TradingFloor();
         List<Seat> buyers = IntStream.range(BOB, ALICE + TradingFloor.ACCOUNTS)
