@@ -38,6 +38,12 @@ final class BenchCommand implements Callable<Integer> {
     private int warmUp = 10;
 
     @Option(
+            names = "--resting",
+            paramLabel = "N",
+            description = "More orders, placed during the warm-up, that rest and do not trade. Default: none.")
+    private int resting;
+
+    @Option(
             names = "--connections",
             paramLabel = "N",
             description = "The same as --accounts. Default: 40000, or fewer on a small machine.")
@@ -76,6 +82,7 @@ final class BenchCommand implements Callable<Integer> {
             Benchmark benchmark = new Benchmark(
                     workload.toWorkload(chosenRate, length, warmUp / 2, config.instruments(), config.accounts()),
                     warmUp,
+                    resting,
                     faults(config));
             figures = benchmark.figures(benchmark
                     .prepare(scratch, System.out::println)

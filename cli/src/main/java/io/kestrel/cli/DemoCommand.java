@@ -53,7 +53,7 @@ final class DemoCommand implements Callable<Integer> {
                     false,
                     1);
             Benchmark benchmark =
-                    new Benchmark(burst, WARM_UP_SECONDS, List.of(Fault.killLeader("matching-1", KILL_AT)));
+                    new Benchmark(burst, WARM_UP_SECONDS, 0, List.of(Fault.killLeader("matching-1", KILL_AT)));
             figures = benchmark.figures(
                     benchmark.prepare(scratch, System.out::println).run());
         }

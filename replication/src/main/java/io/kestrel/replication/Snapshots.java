@@ -44,6 +44,8 @@ final class Snapshots {
             try {
                 valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine);
                 idOnDisk = valid.id();
+                platform.log("read the snapshot at " + valid.index() + " in "
+                        + (platform.nanoTime() - restedNs) / 1_000_000 + " ms");
             } catch (SnapshotFile.DamagedException e) {
                 platform.log(String.valueOf(e.getMessage()));
                 disk.rename(SnapshotFile.VALID, SnapshotFile.DAMAGED);
@@ -92,7 +94,10 @@ final class Snapshots {
                     framer.begin();
                     partial.append(
                             framer.end(0),
-                            () -> partial.validate(snapshot, () -> platform.log("took a snapshot at " + index)));
+                            () -> partial.validate(
+                                    snapshot,
+                                    () -> platform.log("took a snapshot at " + index + ": " + (partial.size() >> 20)
+                                            + " MiB in " + (platform.nanoTime() - startNs) / 1_000_000 + " ms")));
                 }));
     }
 

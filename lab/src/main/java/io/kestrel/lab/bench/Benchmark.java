@@ -12,18 +12,26 @@ import java.util.function.Consumer;
  * A trial of a generated workload, and its figures.
  *
  * @param workload includes the warm-up, which is played and checked but left out of the figures
+ * @param resting more orders, which are placed in the first three quarters of the warm-up and do not trade
  * @param faults timed from the end of the warm-up
  */
-public record Benchmark(Workload workload, int warmUpSeconds, List<Fault> faults) {
+public record Benchmark(Workload workload, int warmUpSeconds, int resting, List<Fault> faults) {
     private static final long US_PER_SECOND = 1_000_000;
     private static final int FULL_RATE = 300_000;
     private static final int FULL_CONNECTIONS = 40_000;
     private static final int FULL_CORES = 24;
+    private static final int MAX_RESTING = 40_000_000;
 
     /** The tape, the record and the reference matcher's books, in this process and its players. */
     private static final long HEAP_BYTES_PER_REQUEST = 300;
 
     public Benchmark {
+        if (resting < 0 || resting > MAX_RESTING) {
+            throw new IllegalArgumentException("--resting must be from 0 to " + MAX_RESTING + ", not " + resting);
+        }
+        if (resting > 0 && warmUpSeconds < 2) {
+            throw new IllegalArgumentException("--resting needs a --warm-up of at least 2 s to place its orders in");
+        }
         int seconds = workload.seconds() - warmUpSeconds;
         for (Fault fault : faults) {
             if (fault.at().toSeconds() >= seconds) {
@@ -54,9 +62,9 @@ public record Benchmark(Workload workload, int warmUpSeconds, List<Fault> faults
                         "a fault names " + fault.group() + ", which this cluster does not have");
             }
         }
-        log.accept(String.format(Locale.ROOT, "Generating %,d requests", workload.requests()));
+        log.accept(String.format(Locale.ROOT, "Generating %,d requests", workload.requests() + resting));
         Duration warmUp = Duration.ofSeconds(warmUpSeconds);
-        return new Trial(scratch, Generator.generate(workload), log)
+        return new Trial(scratch, Generator.generate(workload, resting, warmUpSeconds * 3 / 4), log)
                 .warmUp(warmUp)
                 .script(Fault.script(faults, warmUp));
     }

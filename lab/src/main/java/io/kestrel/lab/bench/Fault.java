@@ -85,7 +85,7 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
         scene.note((kind == Kind.KILL ? "restart " : "wake ") + victim.node().name());
         if (kind == Kind.KILL) {
             victim.awaitExit();
-            victim.start();
+            scene.restart(victim);
         } else {
             victim.resume();
         }

@@ -66,6 +66,9 @@ public final class Figures {
                 benchmark.warmUpSeconds(),
                 workload.accounts(),
                 workload.instruments()));
+        if (benchmark.resting() > 0) {
+            lines.add(format("%,d more orders were placed in the warm-up to rest", benchmark.resting()));
+        }
         lines.add(format(
                 "All right: %,d requests, %,d results, %,d trades",
                 record.count(Stage.ANSWER), record.count(Stage.BUS), record.count(Stage.TRADE)));

@@ -1,11 +1,13 @@
 package io.kestrel.lab.bench;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.lab.Threads;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.NodeProcess;
+import io.kestrel.protocol.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +66,43 @@ public final class Scene {
     public void mark(String what) {
         note(what);
         marks.add(new Mark(what, tapeUs()));
+    }
+
+    /** Starts a node. For a replica, tells the user later how long it took to catch up with its leader. */
+    void restart(NodeProcess node) throws IOException {
+        long fromUs = tapeUs();
+        node.start();
+        if (cluster.config().replicatedGroups().contains(node.node().group())) {
+            Threads.start("restart-timer", () -> timeCatchingUp(node.node(), fromUs));
+        }
+    }
+
+    private void timeCatchingUp(NodeConfig node, long fromUs) {
+        long[] committed = {Long.MAX_VALUE};
+        try {
+            if (Await.until(FIND, () -> hasCaughtUp(node, committed))) {
+                note(String.format(
+                        Locale.ROOT,
+                        "%s has caught up, %.1f s after its start",
+                        node.name(),
+                        (tapeUs() - fromUs) / 1e6));
+            }
+        } catch (IOException | KestrelException e) {
+            note("could not time the restart of " + node.name() + ": " + e.getMessage());
+        }
+    }
+
+    /** A follower is always a little behind, so this compares it with what was {@code committed} at the last look. */
+    private boolean hasCaughtUp(NodeConfig node, long[] committed) throws IOException {
+        ClusterStatus status = cluster.status();
+        ClusterStatus.NodeState state = status.node(node.name());
+        NodeStatus replica = state.replica();
+        boolean caughtUp = state.isHealthy() && replica != null && replica.appliedIndex() >= committed[0];
+        committed[0] = status.leader(node.group())
+                .map(ClusterStatus.NodeState::replica)
+                .map(NodeStatus::commitIndex)
+                .orElse(Long.MAX_VALUE);
+        return caughtUp;
     }
 
     /** Tells the user something. */

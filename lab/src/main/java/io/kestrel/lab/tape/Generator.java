@@ -22,6 +22,7 @@ public final class Generator {
     /** Aggressive orders reach up to this many ticks across the middle. */
     private static final int REACH_TICKS = 40;
 
+    private static final int FAR_TICKS = 500;
     private static final int DRIFT_TICKS = 20;
     private static final int MAX_LOTS = 100;
     private static final int RECENT_ORDERS = 1_000;
@@ -63,28 +64,40 @@ public final class Generator {
 
     /** Every account appears, unless there are fewer requests than accounts. */
     public static Tape generate(Workload workload) {
+        return generate(workload, 0, 0);
+    }
+
+    /** The same, with this many more orders in the first seconds, too far from the middle to trade. Cancels may pick them. */
+    public static Tape generate(Workload workload, int resting, int restingSeconds) {
         Generator generator = new Generator(workload);
+        long added = 0;
         for (int second = 0; second < workload.seconds(); second++) {
-            generator.addSecond(second);
+            long wanted = second < restingSeconds ? resting * (second + 1L) / restingSeconds : added;
+            generator.addSecond(second, (int) (wanted - added));
+            added = wanted;
         }
         return generator.tape;
     }
 
     /** The rate of each 10 ms is from half to one and a half times the mean; each second has its exact count. */
-    private void addSecond(int second) {
+    private void addSecond(int second, int resting) {
         double[] ends = new double[SLOTS_PER_SECOND];
         double total = 0;
         for (int slot = 0; slot < ends.length; slot++) {
             total += 0.5 + random.nextDouble();
             ends[slot] = total;
         }
-        int requests = workload.requestsIn(second);
+        int requests = workload.requestsIn(second) + resting;
         long added = 0;
         for (int slot = 0; slot < ends.length; slot++) {
             long count = Math.round(requests * (ends[slot] / total)) - added;
             long startUs = ((long) second * SLOTS_PER_SECOND + slot) * SLOT_US;
             for (long i = 0; i < count; i++) {
-                draw();
+                if ((added + i + 1) * resting / requests > (added + i) * resting / requests) {
+                    restFarAway();
+                } else {
+                    draw();
+                }
                 tape.add(startUs + (i * SLOT_US + random.nextInt(SLOT_US)) / count, request);
             }
             added += count;
@@ -152,6 +165,12 @@ public final class Generator {
         price(tif, 1 + Math.min(random.nextInt(DEPTH_TICKS), random.nextInt(DEPTH_TICKS)));
         placed.addLong((long) pair << Integer.SIZE | request.number);
         placedByPair[pair]++;
+    }
+
+    private void restFarAway() {
+        rest(Action.NEW, pairs.next(random), 0);
+        int ticks = DEPTH_TICKS + random.nextInt(FAR_TICKS);
+        request.price += request.buy ? -ticks : ticks;
     }
 
     private void take(int pair) {
