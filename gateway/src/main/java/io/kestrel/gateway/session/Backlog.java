@@ -22,10 +22,7 @@ final class Backlog {
     /** Moves whole items until at least {@code wantedBytes} have gone or none are left, and returns how many bytes. */
     int moveTo(Writer batch, int wantedBytes) {
         DirectBuffer view = items.view();
-        int end = taken;
-        while (end < view.capacity() && end - taken < wantedBytes) {
-            end += 1 + (view.getByte(end) & 0xFF);
-        }
+        int end = endOfItems(view, taken, wantedBytes);
         int moved = end - taken;
         batch.bytes(view, taken, moved);
         taken = end;
@@ -36,6 +33,15 @@ final class Backlog {
             taken = 0;
         }
         return moved;
+    }
+
+    /** Where a run of whole items ends that has at least {@code wantedBytes}, or all that are left. */
+    static int endOfItems(DirectBuffer items, int start, int wantedBytes) {
+        int end = start;
+        while (end < items.capacity() && end - start < wantedBytes) {
+            end += 1 + (items.getByte(end) & 0xFF);
+        }
+        return end;
     }
 
     void clear() {

@@ -14,8 +14,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps each batch until it is applied. A new
- * leader gets the kept batches at once, so traders need not notice a failover.
+ * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps it until it is applied. A new
+ * leader gets what was kept at once, so traders need not notice a failover.
  *
  * <p>While the window is full, each trader's requests wait in a backlog of its own and the backlogs take turns. A
  * trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
@@ -33,11 +33,11 @@ final class Submitter implements GroupLink.Listener {
     private final GroupLink link;
     private final int batchLimitBytes;
     private final Writer batch = new Writer();
-    private final ArrayDeque<NodeMessage.Submit> unconfirmed = new ArrayDeque<>();
+    private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
-    private int unconfirmedBytes;
+
     private int backlogBytes;
 
     Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes) {
@@ -63,7 +63,7 @@ final class Submitter implements GroupLink.Listener {
     }
 
     void measure(Readings out) {
-        out.add(Metric.QUEUE_BYTES, "submitted", unconfirmedBytes);
+        out.add(Metric.QUEUE_BYTES, "submitted", unconfirmed.bytes());
         out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
         out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size());
@@ -92,7 +92,7 @@ final class Submitter implements GroupLink.Listener {
 
     @Override
     public void onLeaderChange() {
-        unconfirmed.forEach(link::send);
+        unconfirmed.forEachBatch(batchLimitBytes, again -> link.send(new NodeMessage.Submit(again)));
     }
 
     @Override
@@ -101,20 +101,12 @@ final class Submitter implements GroupLink.Listener {
             throw new IllegalStateException("order management rejects this gateway's batches: " + rejected.cause());
         }
         if (message instanceof NodeMessage.Submitted submitted) {
-            int bytes = 0;
-            while (bytes < submitted.bytes() && !unconfirmed.isEmpty()) {
-                bytes += unconfirmed.remove().batch().capacity();
-            }
-            if (bytes != submitted.bytes()) {
-                throw new IllegalStateException(
-                        "batches of " + bytes + " bytes were confirmed as " + submitted.bytes());
-            }
-            unconfirmedBytes -= bytes;
+            unconfirmed.confirm(submitted.bytes());
         }
     }
 
     private boolean hasRoom() {
-        return unconfirmedBytes + batch.length() < WINDOW_BYTES;
+        return unconfirmed.bytes() + batch.length() < WINDOW_BYTES;
     }
 
     private void sendIfFull() {
@@ -124,11 +116,9 @@ final class Submitter implements GroupLink.Listener {
     }
 
     private void send() {
-        NodeMessage.Submit submit = new NodeMessage.Submit(Writer.copyOf(batch.view()));
-        unconfirmed.add(submit);
-        unconfirmedBytes += batch.length();
+        unconfirmed.add(batch.view());
+        link.send(new NodeMessage.Submit(batch.view()));
         batch.clear();
-        link.send(submit);
     }
 
     /** One session's way in. */
