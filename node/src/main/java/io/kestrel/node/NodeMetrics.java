@@ -14,7 +14,7 @@ final class NodeMetrics {
 
     private NodeMetrics() {}
 
-    static void measure(Parts parts, Routes routes, Collection<Session> sessions, Readings out) {
+    static void measure(Parts parts, Routes routes, Pressures pressures, Collection<Session> sessions, Readings out) {
         // Node.status() would also compute a digest, which no metric shows.
         NodeStatus status = parts.replica()
                 .status(
@@ -27,7 +27,7 @@ final class NodeMetrics {
         }
         out.readyIf(status.waitingFor().isEmpty());
         out.add(Metric.DISK_FREE_BYTES, parts.buffers().freeBytes());
-        out.add(Metric.PRESSURE, routes.pressure().ordinal());
+        out.add(Metric.PRESSURE, pressures.overall().ordinal());
         out.add(Metric.STREAM_BUDGET_BYTES, parts.config().tuning().streamBudgetBytes());
         out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
         out.add(Metric.QUEUE_ITEMS, "proposals", parts.proposer().waiting());
@@ -37,7 +37,7 @@ final class NodeMetrics {
             out.add(
                     Metric.STREAM_PRESSURE,
                     stream.name(),
-                    routes.pressure(stream.name()).ordinal());
+                    pressures.of(stream.name()).ordinal());
         }
         for (NodeStatus.Input stream : status.inputs()) {
             out.add(Metric.STREAM_RECEIVED_ID, stream.name(), stream.tail().id());

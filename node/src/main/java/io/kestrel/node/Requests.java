@@ -30,7 +30,7 @@ final class Requests {
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     private final Parts parts;
-    private final Routes routes;
+    private final Pressures pressures;
     private final Valve valve;
     private final Confirmations confirmations;
 
@@ -40,9 +40,9 @@ final class Requests {
     private Pressure pressure = Pressure.NONE;
     private long nextPressureNs;
 
-    Requests(Parts parts, Routes routes, Valve valve) {
+    Requests(Parts parts, Pressures pressures, Valve valve) {
         this.parts = parts;
-        this.routes = routes;
+        this.pressures = pressures;
         this.valve = valve;
         this.confirmations = new Confirmations(parts.platform().nanoTime());
         this.nextPressureNs = parts.platform().nanoTime();
@@ -51,7 +51,7 @@ final class Requests {
     void poll(long nowNs) {
         if (nowNs - nextPressureNs >= 0) {
             nextPressureNs = nowNs + 10_000_000;
-            pressure = routes.pressure();
+            pressure = pressures.overall();
         }
         confirmations.poll(nowNs);
         while (!waiting.isEmpty() && valve.isOpen()) {

@@ -3,7 +3,6 @@ package io.kestrel.node;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.BusAccess;
 import io.kestrel.stream.Intake;
@@ -12,6 +11,7 @@ import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Publisher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -135,31 +135,9 @@ final class Routes {
         return more;
     }
 
-    /** The worst of this node's disk, its log, its streams and the bus behind them. Orders and reports are apart. */
-    Pressure pressure() {
-        long budgetBytes = parts.config().tuning().streamBudgetBytes();
-        long reserveBytes = Math.min(budgetBytes / 10, 1L << 30);
-        long freeBytes = parts.buffers().freeBytes();
-        Pressure worst = freeBytes < reserveBytes || parts.replica().isLogFull()
-                ? Pressure.FULL
-                : freeBytes < 2 * reserveBytes ? Pressure.CANCEL_ONLY : Pressure.NONE;
-        for (Route route : routes.values()) {
-            String stream = route.buffer.name();
-            if (parts.kind().equals("bus") || stream.startsWith("receipts-")) {
-                worst = worst.worse(route.pressure(budgetBytes));
-            } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-") && !stream.startsWith("book-")) {
-                worst = worst.worse(route.pressure(budgetBytes)).worse(route.receiverPressure());
-            }
-        }
-        return worst;
-    }
-
-    /** The worse of one stream's own pressure and its receiver's. */
-    Pressure pressure(String stream) {
-        Route route = routes.get(stream);
-        return route == null
-                ? Pressure.NONE
-                : route.pressure(parts.config().tuning().streamBudgetBytes()).worse(route.receiverPressure());
+    /** By stream. */
+    Map<String, Route> all() {
+        return routes;
     }
 
     List<NodeStatus.Output> outputs() {

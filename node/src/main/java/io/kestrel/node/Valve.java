@@ -19,14 +19,14 @@ final class Valve {
     private static final long BACKLOG_ORDERS = 100_000;
 
     private final Parts parts;
-    private final Routes routes;
+    private final Pressures pressures;
     private long nextNs;
     private long nextTickNs;
     private long heldUntilNs;
 
-    Valve(Parts parts, Routes routes) {
+    Valve(Parts parts, Pressures pressures) {
         this.parts = parts;
-        this.routes = routes;
+        this.pressures = pressures;
         this.nextNs = parts.platform().nanoTime();
         this.nextTickNs = nextNs;
         this.heldUntilNs = nextNs;
@@ -59,9 +59,9 @@ final class Valve {
             return;
         }
         nextNs = nowNs + EVERY_NS;
-        set(oms, 0, routes.pressure());
+        set(oms, 0, pressures.overall());
         for (int group : oms.matchingGroups()) {
-            set(oms, group, routes.pressure(Streams.orders(Streams.source(parts.group()), group)));
+            set(oms, group, pressures.of(Streams.orders(Streams.source(parts.group()), group)));
         }
         if (oms.needsTicks() && nowNs - nextTickNs >= 0) {
             nextTickNs = nowNs + TICK_NS;

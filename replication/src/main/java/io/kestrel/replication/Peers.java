@@ -150,7 +150,7 @@ final class Peers {
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
             waiting = false;
-            replica.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
+            replica.inbox.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
         }
 
         @Override

@@ -3,7 +3,6 @@ package io.kestrel.replication;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
-import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Eras;
@@ -12,14 +11,13 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
- * One member of a Raft group. It routes messages to its role and changes role; it owns no thread, socket, file or clock.
+ * One member of a Raft group. It runs its role and changes role; it owns no thread, socket, file or clock.
  */
 public final class Replica {
     /** The largest body of a command, which leaves room in a frame for the headers around it. */
@@ -36,10 +34,10 @@ public final class Replica {
     final Peers peers;
     final Installer installer;
     final Applier applier;
+    final Inbox inbox;
 
-    private final Voter voter;
     private final ReplicaMetrics metrics = new ReplicaMetrics();
-    private final Map<Link, String> callers = new HashMap<>();
+
     private Role role;
     private long lastCycleNs;
     private int leaderlessTerms;
@@ -68,7 +66,7 @@ public final class Replica {
         peers = new Peers(this, key);
         installer = new Installer(this);
         applier = new Applier(this, machine);
-        voter = new Voter(this);
+        inbox = new Inbox(this);
         lastCycleNs = platform.nanoTime();
         role = new Follower(this, electionWaitNs());
     }
@@ -130,25 +128,11 @@ public final class Replica {
 
     /** Takes a frame from a link that a peer opened. */
     public void onFrame(Link link, DirectBuffer frame) {
-        PeerMessage message = PeerMessage.CODEC.decode(frame);
-        String from = callers.get(link);
-        if (from != null) {
-            onMessage(from, link, message);
-        } else if (message instanceof PeerMessage.Hello hello
-                && hello.group().equals(settings.groupStamp())
-                && hello.to().equals(name())) {
-            callers.put(link, hello.from().name());
-            peers.locate(hello.from());
-        } else {
-            throw new MalformedException(
-                    "this is " + name() + " of " + settings.groupStamp() + ", which the caller did not greet");
-        }
+        inbox.onFrame(link, frame);
     }
 
     public void onClose(Link link) {
-        if (callers.remove(link) != null && role instanceof Follower follower) {
-            follower.onClose(link);
-        }
+        inbox.onClose(link);
     }
 
     public String name() {
@@ -244,96 +228,11 @@ public final class Replica {
     /** {@code trouble} is reported if replication has none of its own. */
     public NodeStatus status(
             String trouble, long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
-        String leader = role instanceof Leader ? name() : role instanceof Follower follower ? follower.leader() : "";
-        String word = isRecovering()
-                ? "recovering"
-                : isLeading() ? "leader" : role instanceof Follower ? "follower" : "candidate";
-        return new NodeStatus(
-                name(),
-                word,
-                term(),
-                leader,
-                explain(leader, trouble),
-                members(),
-                log.lastIndex(),
-                applier.commitIndex(),
-                applier.appliedIndex(),
-                snapshots.valid().index(),
-                digest,
-                outputs,
-                inputs);
+        return new StatusReport(this).with(trouble, digest, outputs, inputs);
     }
 
     public void measure(Readings out) {
         metrics.measure(this, out);
-    }
-
-    private String explain(String leader, String trouble) {
-        if (isDiskStuck(platform.nanoTime())) {
-            return "its disk, which is stuck";
-        }
-        if (installer.isBusy()) {
-            return "a snapshot and its untrimmed output from the leader";
-        }
-        if (membership.placeOf(name()) < 0) {
-            return "to be made a member";
-        }
-        if (leader.isEmpty()) {
-            return waitingFor;
-        }
-        if (!store.isAdmitted()) {
-            return "readmission by " + leader;
-        }
-        if (agreement.isDisputed()) {
-            return "a majority to settle whose state has diverged";
-        }
-        return role instanceof Leader && !isLeading() ? "a majority to confirm its state, or a handover" : trouble;
-    }
-
-    void onMessage(String from, Link link, PeerMessage message) {
-        if (stopping) {
-            return;
-        }
-        if (message instanceof PeerMessage.Append append) {
-            if (accept(link, append.term())) {
-                ((Follower) role).onAppend(from, link, append);
-            }
-        } else if (message instanceof PeerMessage.Commit commit) {
-            if (commit.term() == term() && role instanceof Follower follower) {
-                follower.onCommit(commit.index());
-            }
-        } else if (message instanceof PeerMessage.Ack ack) {
-            if (observe(ack.term()) && role instanceof Leader leader) {
-                leader.onAck(from, ack);
-            }
-        } else if (message instanceof PeerMessage.Mismatch mismatch) {
-            if (observe(mismatch.term()) && role instanceof Leader leader) {
-                leader.onMismatch(from, mismatch);
-            }
-        } else if (message instanceof PeerMessage.AskVote ask) {
-            voter.onAsk(from, link, ask);
-        } else if (message instanceof PeerMessage.Vote vote) {
-            observe(vote.term());
-            if (role instanceof Candidate candidate) {
-                candidate.onVote(from, vote);
-            }
-        } else if (message instanceof PeerMessage.Digest digest) {
-            agreement.record(from, digest.index(), digest.digest());
-        } else if (message instanceof PeerMessage.Ping ping) {
-            if (!ping.isReply()) {
-                peers.reply(link, new PeerMessage.Ping(true));
-            }
-        } else if (message instanceof PeerMessage.TakeOver takeOver) {
-            if (takeOver.term() == term() && role instanceof Follower && canCampaign(platform.nanoTime())) {
-                campaign(true);
-            }
-        } else if (message instanceof PeerMessage.OfferSnapshot offer) {
-            if (accept(link, offer.term())) {
-                ((Follower) role).onOffer(from, link, offer);
-            }
-        } else {
-            installer.onMessage(link, message);
-        }
     }
 
     void onConnected(String name) {
@@ -352,21 +251,6 @@ public final class Replica {
             follow(electionWaitNs());
         }
         return term == term();
-    }
-
-    /** Whether a message that claims to lead this term is to be followed. A stale leader is told so. */
-    private boolean accept(Link link, long term) {
-        if (!observe(term)) {
-            peers.reply(link, new PeerMessage.Mismatch(term(), -1, 0, 0));
-            return false;
-        }
-        if (role instanceof Leader) {
-            throw new IllegalStateException("term " + term + " has two leaders");
-        }
-        if (role instanceof Candidate) {
-            follow(electionWaitNs());
-        }
-        return true;
     }
 
     void enterTerm(long term, String votedFor) {
@@ -426,6 +310,14 @@ public final class Replica {
 
     boolean isDiskStuck(long nowNs) {
         return store.syncAgeNs(nowNs) > settings.stuckDiskNs();
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    String waitingFor() {
+        return waitingFor;
     }
 
     boolean isForced() {
