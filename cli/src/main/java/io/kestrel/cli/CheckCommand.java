@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.lab.Together;
 import io.kestrel.lab.check.CheckedRecord;
 import io.kestrel.lab.check.Disruption;
 import io.kestrel.lab.check.RunRecord;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,16 +38,18 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        CheckedRecord record = CheckedRecord.check(tape.read(), RunRecord.read(recordFolder), tape.funding(), allowed);
+        var received = Together.start(() -> RunRecord.read(recordFolder));
+        CheckedRecord record = CheckedRecord.check(tape.read(), received.await(), tape.funding(), allowed);
         StringBuilder line = new StringBuilder(
                 "ok requests=" + record.count(Stage.ANSWER) + " accepted=" + record.count(Outcome.ACCEPTED)
                         + " results=" + record.count(Stage.BUS) + " trades=" + record.count(Stage.TRADE));
         if (!untimed) {
-            for (Stage stage : Stage.values()) {
-                line.append(' ')
-                        .append(Waits.of(record, stage, 0, Long.MAX_VALUE).figures(Column.spell(stage)));
-            }
-            line.append(" bus_silence_us=").append(Disruption.silenceUs(record, 0, Long.MAX_VALUE));
+            var silenceUs = Together.start(() -> Disruption.silenceUs(record, 0, Long.MAX_VALUE));
+            Together.all(Stream.of(Stage.values())
+                            .map(stage -> () ->
+                                    Waits.of(record, stage, 0, Long.MAX_VALUE).figures(Column.spell(stage))))
+                    .forEach(figures -> line.append(' ').append(figures));
+            line.append(" bus_silence_us=").append(silenceUs.await());
         }
         System.out.println(line);
         return 0;

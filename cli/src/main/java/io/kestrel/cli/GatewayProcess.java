@@ -24,7 +24,7 @@ final class GatewayProcess {
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
         }
-        TextPorts.open(start.loop(), start.cluster(), start.node(), start.key(), start.probes(), start.watch());
+        TextPorts.open(start, loops);
         start.serve(start.followRevocations());
     }
 

@@ -4,45 +4,54 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.fix.FixServer;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.text.TextServer;
-import io.kestrel.monitoring.Probes;
-import io.kestrel.operations.Cluster;
-import io.kestrel.operations.FileWatch;
 import io.kestrel.platform.Address;
-import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.websocket.MarketData;
 import io.kestrel.websocket.WebSocketServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
 
-/** A gateway's FIX and WebSocket ports. They have a loop to themselves, so that parsing delays no binary trader. */
+/** A gateway's FIX and WebSocket ports. They have loops to themselves, so that parsing delays no binary trader. */
 final class TextPorts {
+    private static final long PACE_NS = 200_000;
+
     private TextPorts() {}
 
-    /** Opens those that the node has. */
-    static void open(EventLoop first, Cluster cluster, NodeConfig node, Key nodeKey, Probes probes, FileWatch watch) {
-        if (node.ports().fix() == 0 && node.ports().webSocket() == 0) {
+    /** Opens those that the node has. WebSocket is served by the first loop alone, which has the market data. */
+    static void open(NodeStart start, long fixLoops) throws IOException {
+        NodeConfig.Ports ports = start.node().ports();
+        if (ports.fix() == 0 && ports.webSocket() == 0) {
             return;
         }
-        EventLoop loop = first.sibling(node.name() + ".text");
-        loop.call(() -> {
-            Tls tls = cluster.secrets().nodeTls(node);
-            Sessions sessions = new Sessions(loop, cluster.config(), nodeKey);
-            loop.add(sessions::poll);
-            watch.onGrowth(loop, sessions::onGrowth);
-            probes.add(loop, sessions::measure);
-            MarketData market = new MarketData(loop, cluster.config(), nodeKey);
-            loop.add(market::poll);
-            watch.onGrowth(loop, market::onGrowth);
-            TextServer server = new TextServer(loop, cluster.secrets().keys(), sessions);
-            String host = node.address().host();
-            if (node.ports().fix() != 0) {
-                FixServer.listen(server, new Address(host, node.ports().fix()), tls);
+        List<TextServer> servers = LongStream.range(0, ports.fix() == 0 ? 1 : fixLoops)
+                .mapToObj(i -> start.loop().sibling(start.node().name() + ".text." + i))
+                .map(loop -> loop.call(() -> serverOn(loop, start)))
+                .toList();
+        EventLoop first = servers.get(0).loop();
+        Tls tls = start.cluster().secrets().nodeTls(start.node());
+        String host = start.node().address().host();
+        first.call(() -> {
+            if (ports.fix() != 0) {
+                FixServer.listen(servers, new Address(host, ports.fix()), tls);
             }
-            if (node.ports().webSocket() != 0) {
-                WebSocketServer.listen(
-                        server, market, new Address(host, node.ports().webSocket()), tls);
+            if (ports.webSocket() != 0) {
+                MarketData market = new MarketData(first, start.config(), start.key());
+                first.add(market::poll);
+                start.watch().onGrowth(first, market::onGrowth);
+                WebSocketServer.listen(servers.get(0), market, new Address(host, ports.webSocket()), tls);
             }
-            return server;
+            return servers;
         });
+    }
+
+    private static TextServer serverOn(EventLoop loop, NodeStart start) throws IOException {
+        loop.pace(PACE_NS);
+        Sessions sessions = new Sessions(loop, start.config(), start.key());
+        loop.add(sessions::poll);
+        start.watch().onGrowth(loop, sessions::onGrowth);
+        start.probes().add(loop, sessions::measure);
+        return new TextServer(loop, start.cluster().secrets().keys(), sessions);
     }
 }

@@ -10,10 +10,8 @@ import io.kestrel.platform.Key;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.TimeInForce;
-import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,11 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
@@ -39,20 +33,7 @@ import quickfix.field.ExecType;
 import quickfix.field.PossResend;
 import quickfix.field.Text;
 
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class FixTest {
-    private AccessCluster venue;
-
-    @BeforeAll
-    void start(@TempDir Path dir) throws IOException {
-        venue = new AccessCluster(dir);
-    }
-
-    @AfterAll
-    void stop() throws IOException {
-        venue.close();
-    }
-
+class FixTest extends SharedVenue {
     @Test
     void quantitiesAndPricesCarryThroughFillsAndReplaces() throws Exception {
         try (StockInitiator fix = logOn(1);

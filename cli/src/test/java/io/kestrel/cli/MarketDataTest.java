@@ -6,15 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.GroupClient;
 import io.kestrel.client.Trader;
 import io.kestrel.operations.Await;
-import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TimeInForce;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,28 +19,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Market data over WebSocket, on real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-final class MarketDataTest {
-    private final HttpClient http = HttpClient.newHttpClient();
-    private AccessCluster venue;
-
-    @BeforeAll
-    void start(@TempDir Path dir) throws IOException {
-        venue = new AccessCluster(dir);
-    }
-
-    @AfterAll
-    void stop() throws IOException {
-        venue.close();
-    }
-
+final class MarketDataTest extends SharedVenue {
     @Test
     void showsLevelsAndTradesInDecimalsAndNamesNoAccount() throws Exception {
         try (JsonTrader json = logOn(1);
@@ -210,15 +188,7 @@ final class MarketDataTest {
     }
 
     private JsonTrader logOn(int account) throws Exception {
-        int port = venue.cluster
-                .config()
-                .node("gateway-" + (account % 2 + 1))
-                .ports()
-                .webSocket();
-        JsonTrader json = new JsonTrader(http, "ws://127.0.0.1:" + port);
-        json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + Keys.format(venue.cluster.tradeKey(account)) + "'}")
-                .expect("{'type':'logged_on'}");
-        return json;
+        return logOn(account, account % 2 + 1, "");
     }
 
     /** A subscriber to I1 that follows the documented steps, and allows no gap. */

@@ -7,33 +7,12 @@ import io.kestrel.client.Trader;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.TimeInForce;
 import java.io.BufferedReader;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class WebSocketTest {
-    private final HttpClient http = HttpClient.newHttpClient();
-    private AccessCluster venue;
-
-    @BeforeAll
-    void start(@TempDir Path dir) throws IOException {
-        venue = new AccessCluster(dir);
-    }
-
-    @AfterAll
-    void stop() throws IOException {
-        venue.close();
-    }
-
+class WebSocketTest extends SharedVenue {
     @Test
     void tradesInSymbolsAndDecimals() throws Exception {
         try (JsonTrader json = logOn(1, 1, "");
@@ -141,14 +120,22 @@ class WebSocketTest {
 
     @Test
     void theExampleTradesThroughALeadersAndAGatewaysDeath() throws Exception {
+        // Older releases have no WebSocket. In CI that is a failure.
         assumeTrue(
-                new ProcessBuilder("sh", "-c", "node --experimental-websocket -e WebSocket")
-                                .start()
-                                .waitFor()
-                        == 0,
+                System.getenv("CI") != null
+                        || new ProcessBuilder("sh", "-c", "node --experimental-websocket -e WebSocket")
+                                        .start()
+                                        .waitFor()
+                                == 0,
                 "needs Node.js 20.10");
         ProcessBuilder example = new ProcessBuilder(
-                "node", "--experimental-websocket", "../examples/trade.mjs", "I2", "400", url(1), url(2));
+                Programs.find("node").toString(),
+                "--experimental-websocket",
+                "../examples/trade.mjs",
+                "I2",
+                "400",
+                url(1),
+                url(2));
         example.environment().put("KESTREL_KEY", Keys.format(venue.cluster.tradeKey(7)));
         String leader = venue.processes.leaderOf("oms-1");
         Process node = example.redirectErrorStream(true).start();
@@ -172,19 +159,6 @@ class WebSocketTest {
                 .filteredOn(line -> line.contains("\"accepted\""))
                 .hasSize(400);
         assertThat(venue.orders(7).orders()).hasSize(400);
-    }
-
-    private JsonTrader logOn(int account, int gateway, String moreFields) throws Exception {
-        JsonTrader json = new JsonTrader(http, url(gateway));
-        json.send("{'type':'logon','heartbeat_ms':60000,'key':'" + Keys.format(venue.cluster.tradeKey(account)) + "'"
-                + moreFields + "}");
-        json.expect("{'type':'logged_on','account':" + account + "}");
-        return json;
-    }
-
-    private String url(int gateway) {
-        return "ws://127.0.0.1:"
-                + venue.cluster.config().node("gateway-" + gateway).ports().webSocket();
     }
 
     private static String order(int request, String symbol, String price) {

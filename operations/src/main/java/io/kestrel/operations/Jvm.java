@@ -39,6 +39,9 @@ public final class Jvm {
                 "-Xmx" + node.heapMib() + "m",
                 "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 32 : 128) + "m",
                 "-XX:+UseG1GC",
+                // Growing the heap touches its new pages inside a pause, so it grows only when full, and never shrinks.
+                "-XX:GCTimeRatio=1",
+                "-XX:MaxHeapFreeRatio=100",
                 // What outlives one collection, such as a connection, lives long, and copying it again lengthens each
                 // pause.
                 "-XX:MaxTenuringThreshold=0",

@@ -8,6 +8,8 @@ import io.kestrel.platform.real.Tls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
@@ -17,6 +19,8 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +47,21 @@ public final class TextServer {
 
     /** {@code protocol} adds a new connection's codecs, and last its {@link TextConnection}. */
     public void listen(Address address, Tls tls, Consumer<ChannelPipeline> protocol) {
+        listen(address, tls, List.of(this), (server, pipeline) -> protocol.accept(pipeline));
+    }
+
+    /** The same, but the connections are dealt to these servers in turn. {@code protocol} runs on the chosen one's loop. */
+    public void listen(
+            Address address, Tls tls, List<TextServer> among, BiConsumer<TextServer, ChannelPipeline> protocol) {
         SslContext encryption = tls.serverContext(address);
         // On the loop's own thread the binding is over when this returns.
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD_BYTES)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        admit(channel, encryption, protocol);
-                    }
-                })
+                .handler(new Dealer(among, encryption, protocol))
+                // The bootstrap insists on one, although the dealer lets no connection through to it.
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address.host(), address.port());
         var unused = bound.addListener(result -> loop.guard(() -> {
             if (!result.isSuccess()) {
@@ -104,5 +109,37 @@ public final class TextServer {
             due.remove().serve();
         }
         return count > 0;
+    }
+
+    /** Hands each accepted connection to the next server's loop. */
+    private static final class Dealer extends ChannelInboundHandlerAdapter {
+        private final List<TextServer> servers;
+        private final @Nullable SslContext encryption;
+        private final BiConsumer<TextServer, ChannelPipeline> protocol;
+        private int turn;
+
+        Dealer(
+                List<TextServer> servers,
+                @Nullable SslContext encryption,
+                BiConsumer<TextServer, ChannelPipeline> protocol) {
+            this.servers = servers;
+            this.encryption = encryption;
+            this.protocol = protocol;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            TextServer server = servers.get(turn);
+            turn = (turn + 1) % servers.size();
+            Channel channel = (Channel) accepted;
+            channel.config().setWriteBufferWaterMark(UNREAD_BYTES).setOption(ChannelOption.TCP_NODELAY, true);
+            channel.pipeline().addLast(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel registered) {
+                    server.admit(registered, encryption, pipeline -> protocol.accept(server, pipeline));
+                }
+            });
+            var unused = server.loop.netty().register(channel);
+        }
     }
 }

@@ -5,9 +5,11 @@ import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
 import io.kestrel.protocol.Outcome;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -22,6 +24,7 @@ final class Answers {
     private final int[] groups;
     private final long[] sequences;
     private final long[] answeredUs;
+    private final Set<Integer> acceptingGroups = new TreeSet<>();
 
     Answers(Tape tape, TapeIndex index, Table answers) {
         this.tape = tape;
@@ -62,15 +65,15 @@ final class Answers {
 
     /** Each matching group's accepted rows, in the order in which it applied them. */
     SortedMap<Integer, int[]> inputs() {
-        SortedMap<Integer, LongStream.Builder> keys = new TreeMap<>();
-        for (int row = 0; row < tape.rows(); row++) {
-            if (outcome(row) == Outcome.ACCEPTED) {
-                keys.computeIfAbsent(groups[row], group -> LongStream.builder()).add(sequences[row] << ROW_BITS | row);
-            }
-        }
         SortedMap<Integer, int[]> inputs = new TreeMap<>();
-        keys.forEach((group, unsorted) ->
-                inputs.put(group, inSequence(unsorted.build().toArray())));
+        for (int group : acceptingGroups) {
+            inputs.put(
+                    group,
+                    inSequence(IntStream.range(0, tape.rows())
+                            .filter(row -> groups[row] == group && outcome(row) == Outcome.ACCEPTED)
+                            .mapToLong(row -> sequences[row] << ROW_BITS | row)
+                            .toArray()));
+        }
         return inputs;
     }
 
@@ -106,7 +109,9 @@ final class Answers {
                 throw new BrokenPromiseException(describe(row) + " overtook an earlier request of its account");
             }
             int groupBefore = groupOfInstrument.put(tape.instrument(row), groups[row]);
-            if (groupBefore != 0 && groupBefore != groups[row]) {
+            if (groupBefore == 0) {
+                acceptingGroups.add(groups[row]);
+            } else if (groupBefore != groups[row]) {
                 throw new BrokenPromiseException("instrument " + tape.instrument(row) + " was matched in two groups");
             }
         }

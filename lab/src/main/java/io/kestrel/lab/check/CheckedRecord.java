@@ -2,6 +2,7 @@ package io.kestrel.lab.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.lab.Together;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Tape;
@@ -46,14 +47,17 @@ public final class CheckedRecord {
         Map<Integer, int[]> inputs = answers.inputs();
         record.matchingGroups().forEach(group -> inputs.putIfAbsent(group, new int[0]));
         Funds funds = new Funds(tape, index, answers, funding);
-        funds.checkRefusals(allowed);
-        inputs.forEach((group, input) -> {
-            Replay replay = new Replay(tape, answers, group, input, record.results(group));
-            checked.causes.put(group, replay.causes());
-            replay.compare();
-            funds.apply(input, record.results(group), inputs.size() == 1);
-        });
-        new Settlement(tape, record, checked.causes).check();
+        Map<Integer, Replay> replays = new TreeMap<>();
+        inputs.forEach(
+                (group, input) -> replays.put(group, new Replay(tape, answers, group, input, record.results(group))));
+        Together.run(
+                () -> funds.checkRefusals(allowed),
+                () -> replays.forEach((group, replay) -> checked.causes.put(group, replay.causes())));
+        // The later checks take the results as right. If they are not, the first has the evidence.
+        Together.run(
+                () -> replays.values().forEach(Replay::compare),
+                () -> inputs.forEach((group, input) -> funds.apply(input, record.results(group), inputs.size() == 1)),
+                () -> new Settlement(tape, record, checked.causes).check());
         funds.compare(record.balances());
         return checked;
     }

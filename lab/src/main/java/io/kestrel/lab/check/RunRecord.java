@@ -1,11 +1,15 @@
 package io.kestrel.lab.check;
 
+import io.kestrel.lab.Together;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -27,15 +31,20 @@ public final class RunRecord {
             throw new IllegalArgumentException(folder + " is not a whole record: it has no balances.csv");
         }
         RunRecord record = new RunRecord();
+        Map<Table, List<Path>> parts = new LinkedHashMap<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.sorted().toList()) {
                 Matcher name = FILE.matcher(file.getFileName().toString());
                 if (name.matches()) {
                     int number = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
-                    record.table(name.group(1), number).read(file);
+                    parts.computeIfAbsent(record.table(name.group(1), number), table -> new ArrayList<>())
+                            .add(file);
                 }
             }
         }
+        Together.run(parts.entrySet().stream()
+                .<Runnable>map(part -> () -> part.getValue().forEach(part.getKey()::read))
+                .toArray(Runnable[]::new));
         return record;
     }
 
@@ -79,13 +88,14 @@ public final class RunRecord {
 
     public void write(Path folder) throws IOException {
         Files.createDirectories(folder);
-        answers.write(folder.resolve("requests.csv"));
-        for (int group : matchingGroups()) {
-            results(group).write(folder.resolve(Streams.results(group) + ".csv"));
-        }
-        for (int group : omsGroups()) {
-            trades(group).write(folder.resolve(Streams.trades(group) + ".csv"));
-        }
+        Map<String, Table> files = new TreeMap<>(Map.of("requests", answers));
+        results.forEach((group, table) -> files.put(Streams.results(group), table));
+        trades.forEach((group, table) -> files.put(Streams.trades(group), table));
+        var unused = Together.all(files.entrySet().stream().map(file -> () -> {
+            file.getValue().write(folder.resolve(file.getKey() + ".csv"));
+            return true;
+        }));
+        // Last, because it marks the record as whole.
         balances.write(folder.resolve("balances.csv"));
     }
 

@@ -8,6 +8,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -30,6 +31,7 @@ public final class TableReader implements AutoCloseable {
     private final Cells cells = new Cells();
     private final InputStream bytes;
     private final Iterator<Cells> records;
+    private final boolean quoted;
     private final int[] cellOf;
     private int headerCells;
     private int cellsNeeded;
@@ -40,7 +42,9 @@ public final class TableReader implements AutoCloseable {
         this.cellOf = new int[columns.size()];
         try {
             bytes = open(file);
-            records = records(bytes, findSeparator(peek(bytes)));
+            byte[] start = peek(bytes);
+            quoted = new String(start, StandardCharsets.ISO_8859_1).contains("\"");
+            records = records(bytes, findSeparator(start));
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage());
         }
@@ -172,7 +176,8 @@ public final class TableReader implements AutoCloseable {
         return CsvReader.builder()
                 .fieldSeparator(separator)
                 .detectBomHeader(true)
-                .trimWhitespacesAroundQuotes(true)
+                // This needs a parser that is half as fast.
+                .trimWhitespacesAroundQuotes(quoted)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .maxBufferSize(BUFFER_BYTES)

@@ -2,6 +2,7 @@ package io.kestrel.lab.load;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.lab.Threads;
+import io.kestrel.lab.Together;
 import io.kestrel.lab.check.RunRecord;
 import io.kestrel.lab.check.Waits;
 import io.kestrel.lab.load.Scoreboard.Counter;
@@ -97,9 +98,10 @@ public final class Load {
 
     public static Played play(Cluster cluster, Tape tape, Options options, Observer observer) throws IOException {
         Share share = options.share();
+        var held = Together.start(() -> Holdings.on(tape));
         TapeIndex index = new TapeIndex(tape);
         int[] accounts = IntStream.of(index.accounts()).filter(share::has).toArray();
-        long[] holdings = Holdings.on(tape);
+        long[] holdings = held.await();
         BackOffice office = new BackOffice(cluster);
         office.requireKnown(holdings);
         long requestsBefore = office.requestsSoFar();

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -126,17 +125,23 @@ final class Players implements AutoCloseable {
                     int place = laneOf.size() % (2 * laneCount);
                     laneOf.put(account.intValue(), Math.min(place, 2 * laneCount - 1 - place));
                 });
-        List<Tape> lanes = Stream.generate(Tape::new).limit(laneCount).toList();
+        return IntStream.range(0, laneCount)
+                .parallel()
+                .mapToObj(lane -> rowsOf(lane, laneOf))
+                .toList();
+    }
+
+    private Tape rowsOf(int lane, Int2IntHashMap laneOf) {
+        Tape own = new Tape();
         Request request = new Request();
         long turn = 0;
         for (int row = 0; row < tape.rows(); row++) {
             turn += row > 0 && tape.account(row) != tape.account(row - 1) ? 1 : 0;
-            int lane = laneOf.get(tape.account(row));
-            if (lane >= 0) {
-                lanes.get(lane).add(inOrder ? turn : tape.dueUs(row), tape.get(row, request));
+            if (laneOf.get(tape.account(row)) == lane) {
+                own.add(inOrder ? turn : tape.dueUs(row), tape.get(row, request));
             }
         }
-        return lanes;
+        return own;
     }
 
     /** Leaves room for the process's own files, and for connections that are closing while their successors open. */
