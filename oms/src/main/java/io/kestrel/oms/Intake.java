@@ -9,6 +9,8 @@ import org.agrona.DirectBuffer;
 
 /** Takes a gateway's batch apart, and hands each item to the part that decides on it. */
 final class Intake {
+    static final int SLICE_ORDERS = 5_000;
+
     private final Venue venue;
     private final OpenOrders orders;
     private final Holdings holdings;
@@ -19,6 +21,8 @@ final class Intake {
     private final Incoming[] requests = new Incoming[Worklist.MESSAGES];
     private final RequestLookahead lookahead;
     private int count;
+    private int position;
+    private long batchTimeMs;
 
     Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
@@ -31,18 +35,30 @@ final class Intake {
     }
 
     void onBatch(DirectBuffer items, long timeMs) {
-        long ordersBefore = orders.count();
         batch.copy(items);
-        for (int at = 0; at < batch.length(); ) {
-            at = readUsualRequests(at);
-            if (count < requests.length && at < batch.length()) {
-                at = readOtherItem(at, timeMs);
+        position = 0;
+        batchTimeMs = timeMs;
+        resume();
+    }
+
+    boolean isPaused() {
+        return position < batch.length();
+    }
+
+    /** Goes on until the batch ends, or its disconnects have taken a slice of time to find their orders. */
+    void resume() {
+        long ordersBefore = orders.count();
+        long workLimit = sessions.cancelWork() + SLICE_ORDERS;
+        while (isPaused() && sessions.cancelWork() < workLimit) {
+            position = readUsualRequests(position);
+            if (count < requests.length && isPaused()) {
+                position = readOtherItem(position);
             }
             if (count == requests.length) {
-                decide(timeMs);
+                decide();
             }
         }
-        decide(timeMs);
+        decide();
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
@@ -66,7 +82,7 @@ final class Intake {
     }
 
     /** Returns where the item ends. One that claims more than is left takes the rest of the batch with it. */
-    private int readOtherItem(int at, long timeMs) {
+    private int readOtherItem(int at) {
         int end = at + 1 + (batch.bytes()[at] & 0xFF);
         Reader item = batch.reader(at + 1, end);
         try {
@@ -76,7 +92,7 @@ final class Intake {
             return end;
         }
         if (submission.kind != Submission.Kind.REQUEST) {
-            decide(timeMs);
+            decide();
             sessions.onItem(submission);
         } else if (submission.session != 0) {
             Incoming request = requests[count++];
@@ -89,10 +105,10 @@ final class Intake {
         return end;
     }
 
-    private void decide(long timeMs) {
+    private void decide() {
         if (count > 0) {
             lookahead.run(requests, count);
-            desk.onRequests(requests, count, batch.bytes(), timeMs);
+            desk.onRequests(requests, count, batch.bytes(), batchTimeMs);
             count = 0;
         }
     }

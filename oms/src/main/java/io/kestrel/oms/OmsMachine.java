@@ -15,7 +15,9 @@ import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One order-management group: its accounts' sessions, funds and open orders.
  *
  * <p>A request comes in through {@link Intake} and {@link RequestDesk}, which freezes its funds. {@link MatchingLink}
- * sends it on, and answers it when the receipt is back. {@link Settlement} applies its results.
+ * sends it on, and {@link Receipts} answers it. {@link Settlement} applies its results.
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
@@ -38,23 +40,27 @@ public final class OmsMachine implements Machine {
     private final OmsState state = new OmsState();
     private final int group;
     private final MatchingLink matching;
+    private final Receipts receipts;
     private final Leases leases;
     private final Intake intake;
     private final Settlement settlement;
     private final Administration administration;
     private final Queries queries;
+    /** Names already checked, since every block asks. */
+    private final Set<String> receiptStreams = new HashSet<>();
 
     public OmsMachine(int group, Outboxes outboxes) {
         this.group = group;
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
-        matching = new MatchingLink(group, state, outboxes, reporter);
+        matching = new MatchingLink(group, state, outboxes);
+        receipts = new Receipts(group, state, reporter);
         Sessions sessions = new Sessions(state, matching, reporter);
         Treasury treasury = new Treasury(state);
         leases = sessions.leases();
         intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
-        settlement = new Settlement(group, state, matching, reporter, outboxes.named(Streams.trades(group)));
+        settlement = new Settlement(group, state, receipts, reporter, outboxes.named(Streams.trades(group)));
         administration = new Administration(state, treasury, sessions, matching);
-        queries = new Queries(group, state, matching, reporter, treasury);
+        queries = new Queries(group, state, receipts, reporter, treasury);
     }
 
     /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */
@@ -100,7 +106,11 @@ public final class OmsMachine implements Machine {
 
     @Override
     public boolean receives(String stream) {
-        return stream.startsWith(RECEIPTS) && isInput(stream) && Streams.destination(stream) == group;
+        return receiptStreams.contains(stream)
+                || (stream.startsWith(RECEIPTS)
+                        && isInput(stream)
+                        && Streams.destination(stream) == group
+                        && receiptStreams.add(stream));
     }
 
     @Override
@@ -108,8 +118,22 @@ public final class OmsMachine implements Machine {
 
         // The receipts for one share of a dead gateway's cancels start the next.
         leases.onTime(timeMs);
-        matching.onReceipts(matchingGroup(stream, RECEIPTS), block);
+        receipts.onBlock(matchingGroup(stream, RECEIPTS), block);
         return true;
+    }
+
+    @Override
+    public boolean isPaused() {
+        return intake.isPaused() || receipts.isPaused();
+    }
+
+    @Override
+    public void resume() {
+        if (intake.isPaused()) {
+            intake.resume();
+        } else {
+            receipts.resume();
+        }
     }
 
     @Override
@@ -119,7 +143,7 @@ public final class OmsMachine implements Machine {
 
     @Override
     public boolean mayPassOver(String stream) {
-        return stream.startsWith(RESULTS) && isInput(stream) && !matching.hasSentTo(Streams.source(stream));
+        return stream.startsWith(RESULTS) && isInput(stream) && !receipts.hasSentTo(Streams.source(stream));
     }
 
     private static boolean isInput(String stream) {

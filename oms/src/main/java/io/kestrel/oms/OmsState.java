@@ -6,7 +6,7 @@ import io.kestrel.state.Memory;
 /** The tables that several parts of the machine share. */
 final class OmsState {
     /** Raise it whenever an array is added, moved or given another meaning. */
-    private static final int LAYOUT_VERSION = 5;
+    private static final int LAYOUT_VERSION = 6;
 
     final Memory memory = new Memory(LAYOUT_VERSION);
     final Venue venue = new Venue(memory);

@@ -22,14 +22,14 @@ final class Queries {
 
     private final int group;
     private final OmsState state;
-    private final MatchingLink matching;
+    private final Receipts receipts;
     private final Reporter reporter;
     private final TotalsScan totals;
 
-    Queries(int group, OmsState state, MatchingLink matching, Reporter reporter, Treasury treasury) {
+    Queries(int group, OmsState state, Receipts receipts, Reporter reporter, Treasury treasury) {
         this.group = group;
         this.state = state;
-        this.matching = matching;
+        this.receipts = receipts;
         this.reporter = reporter;
         totals = new TotalsScan(state, treasury);
     }
@@ -84,7 +84,7 @@ final class Queries {
                 (int) venue.get(Venue.RATE_LIMIT),
                 (int) venue.get(Venue.ORDER_LIMIT),
                 state.orders.count(),
-                matching.awaitingReceipt(),
+                receipts.awaited(),
                 reporter.lastId(),
                 venue.get(Venue.SKIPPED_ITEMS),
                 venue.get(Venue.STRAY_RESULTS));

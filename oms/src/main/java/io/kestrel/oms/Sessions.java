@@ -29,6 +29,11 @@ final class Sessions {
         leases = new Leases(state.memory, this::onGatewayLost);
     }
 
+    /** See {@link MatchingLink#cancelWork}. */
+    long cancelWork() {
+        return matching.cancelWork();
+    }
+
     Leases leases() {
         return leases;
     }

@@ -21,7 +21,7 @@ final class Settlement {
     private final Holdings holdings;
     private final OpenOrders orders;
     private final SentRequests sent;
-    private final MatchingLink matching;
+    private final Receipts receipts;
     private final Reporter reporter;
     private final Outbox trades;
 
@@ -29,14 +29,14 @@ final class Settlement {
     private final ResultLookahead lookahead;
     private final Trade trade = new Trade();
 
-    Settlement(int omsGroup, OmsState state, MatchingLink matching, Reporter reporter, Outbox trades) {
+    Settlement(int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades) {
         results = new ResultReader(omsGroup, state.memory);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
         orders = state.orders;
         sent = state.sent;
-        this.matching = matching;
+        this.receipts = receipts;
         this.reporter = reporter;
         this.trades = trades;
         lookahead = new ResultLookahead(state);
@@ -48,7 +48,7 @@ final class Settlement {
         if (lastSequence == ResultReader.BROKEN) {
             return NodeMessage.Refusal.INCOMPLETE;
         }
-        if (lastSequence > matching.receiptedThrough(group)) {
+        if (lastSequence > receipts.through(group)) {
             return NodeMessage.Refusal.NOT_WANTED;
         }
         for (int count = results.readSome(); count > 0; count = results.readSome()) {

@@ -167,6 +167,36 @@ class SessionsTest {
         assertThat(oms.machine.needsTicks()).isFalse();
     }
 
+    @Test
+    void longReceiptsAndCostlyDisconnectsAreAppliedInSlices() {
+        int orders = Intake.SLICE_ORDERS;
+        for (int account = 1; account <= 3; account++) {
+            int id = account;
+            oms.apply(new OmsChange.Transfer("cash " + id, List.of(new OmsChange.Movement(id, 0, orders))));
+            oms.submit(batch -> {
+                Submission.login(batch, id, ANN + 1, 1, GATEWAY, CANCEL_ON_DISCONNECT);
+                for (int number = 1; number <= orders; number++) {
+                    Submission.request(batch, 1, buy(id, number, 1, 1));
+                }
+            });
+        }
+        oms.submit(batch -> {
+            for (int number = 1; number <= Receipts.SLICE_REQUESTS; number++) {
+                Submission.request(batch, 1, Requests.cancel(1, orders + number, 0));
+            }
+        });
+        oms.reports();
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+        assertThat(oms.pauses).isEqualTo(1);
+        assertThat(oms.reports()).hasSize(3 * orders + Receipts.SLICE_REQUESTS);
+
+        oms.submit(batch -> List.of(1, 2, 3).forEach(id -> Submission.disconnect(batch, id, ANN + 1)));
+        assertThat(oms.pauses).isEqualTo(2);
+        exchange.drain();
+        assertThat(oms.machine.openOrders()).isZero();
+    }
+
     private void restAnOrderOnEachMatchingGroup() {
         oms.apply(new OmsChange.Transfer("cash", List.of(new OmsChange.Movement(1, 0, 100))));
         login(ANN + 1, CANCEL_ON_DISCONNECT);

@@ -40,6 +40,9 @@ final class TestOms {
     final int group;
     OmsMachine machine;
     long timeMs = 1_000_000;
+    /** How often the last input paused. */
+    int pauses;
+
     private Map<String, TestStream> streams = new TreeMap<>();
     private long reportsRead;
     private @Nullable Snapshot snapshot;
@@ -193,7 +196,7 @@ final class TestOms {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        from.laterInput.forEach(input -> input.giveTo(restored));
+        from.laterInput.forEach(input -> finish(input, restored));
         assertThat(restored.digest()).isEqualTo(machine.digest());
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
         from.streams.forEach((name, stream) ->
@@ -206,6 +209,14 @@ final class TestOms {
         if (snapshot != null) {
             snapshot.laterInput.add(input);
         }
-        return input.giveTo(machine);
+        return finish(input, machine);
+    }
+
+    private <T> T finish(Input<T> input, OmsMachine to) {
+        T answer = input.giveTo(to);
+        for (pauses = 0; to.isPaused(); pauses++) {
+            to.resume();
+        }
+        return answer;
     }
 }

@@ -82,6 +82,7 @@ final class Snapshots {
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
         SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
         long startNs = platform.nanoTime();
+        platform.log("starting a snapshot at " + index);
         Image image = machine.image();
         readingImage = true;
         copy(

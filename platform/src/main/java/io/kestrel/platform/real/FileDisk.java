@@ -32,6 +32,7 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path path;
     private final FileChannel lock;
+    private final Reclaimer reclaimer = new Reclaimer();
 
     private FileDisk(Path path, FileChannel lock) {
         this.path = path;
@@ -83,7 +84,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File create(String name) throws IOException {
-        return new OpenFile(FileChannel.open(resolve(name), CREATE, READ, WRITE));
+        return new OpenFile(reclaimer.open(resolve(name), CREATE, READ, WRITE));
     }
 
     @Override
@@ -93,17 +94,20 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(FileChannel.open(resolve(name), READ, WRITE));
+        return new OpenFile(reclaimer.open(resolve(name), READ, WRITE));
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        reclaimer.remove(
+                resolve(to),
+                () -> Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE),
+                this::syncFolder);
     }
 
     @Override
     public void delete(String name) throws IOException {
-        Files.deleteIfExists(resolve(name));
+        reclaimer.remove(resolve(name), () -> Files.deleteIfExists(resolve(name)), this::syncFolder);
     }
 
     @Override

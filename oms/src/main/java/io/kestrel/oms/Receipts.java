@@ -1,0 +1,130 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.PaddedCopy;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Prefetcher;
+
+/** Answers requests when the matching groups' receipts for them come back. */
+final class Receipts {
+    /** After an outage one small block may answer millions, so it is applied this many at a time. */
+    static final int SLICE_REQUESTS = 16_384;
+
+    private final int omsGroup;
+    private final OmsState state;
+    private final Reporter reporter;
+    /** By matching group, the last sequence of the receipts applied. */
+    private final LongArray receiptedThrough;
+
+    private final Prefetcher lines = new Prefetcher(Worklist.MESSAGES);
+    private final PaddedCopy block = new PaddedCopy();
+    private final Reader message = new Reader();
+    private Reader messages = new Reader();
+
+    // Of the receipt that is being applied.
+    private int matchingGroup;
+    private long nextSequence;
+    private int unanswered;
+
+    Receipts(int omsGroup, OmsState state, Reporter reporter) {
+        this.omsGroup = omsGroup;
+        this.state = state;
+        this.reporter = reporter;
+        receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+    }
+
+    boolean hasSentTo(int group) {
+        return through(group) > 0 || state.sent.waiting(group) > 0;
+    }
+
+    /** The last sequence that a matching group has acknowledged. */
+    long through(int group) {
+        return receiptedThrough.get(group);
+    }
+
+    long awaited() {
+        long waiting = 0;
+        for (int group = 1; group <= Instrument.MAX_MATCHING_GROUP; group++) {
+            waiting += state.sent.waiting(group);
+        }
+        return waiting;
+    }
+
+    void onBlock(int group, Block receipts) {
+        matchingGroup = group;
+        block.copy(receipts.messages());
+        messages = block.reader(0, block.length());
+        resume();
+    }
+
+    boolean isPaused() {
+        return unanswered > 0 || messages.remaining() > 0;
+    }
+
+    void resume() {
+        for (int done = 0; done < SLICE_REQUESTS && isPaused(); ) {
+            if (unanswered > 0) {
+                done += answerRun();
+            } else if (messages.nextMessage(message)) {
+                begin(Receipt.CODEC.read(message));
+            }
+        }
+    }
+
+    private void begin(Receipt receipt) {
+        receiptedThrough.set(matchingGroup, receipt.firstSequence() + receipt.count() - 1);
+        if (receipt.omsGroup() != omsGroup || receipt.count() > state.sent.waiting(matchingGroup)) {
+            state.venue.count(Venue.STRAY_RESULTS);
+        } else {
+            nextSequence = receipt.firstSequence();
+            unanswered = receipt.count();
+        }
+    }
+
+    private int answerRun() {
+        SentRequests sent = state.sent;
+        boolean asForeseen = nextSequence == sent.lastAnswered(matchingGroup) + 1;
+        int length = sent.waitingRun(matchingGroup, Math.min(Worklist.MESSAGES, unanswered));
+        long run = sent.answer(matchingGroup, length, nextSequence);
+        fetchAccounts(run, length);
+        if (!asForeseen) {
+            correctWindows(run, length, matchingGroup, nextSequence);
+        }
+        report(run, length, matchingGroup, nextSequence);
+        nextSequence += length;
+        unanswered -= length;
+        return length;
+    }
+
+    private void fetchAccounts(long run, int length) {
+        for (int at = 0; at < length; at++) {
+            lines.add(state.accounts.view(SentRequests.slot(run, at)));
+        }
+        lines.fetch();
+    }
+
+    private void correctWindows(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            lines.add(state.windows.lineOf(
+                    state.accounts.view(SentRequests.slot(run, at)), SentRequests.number(run, at)));
+        }
+        lines.fetch();
+        for (int at = 0; at < length; at++) {
+            long account = state.accounts.view(SentRequests.slot(run, at));
+            long answer = ResendWindows.accepted(group, firstSequence + at);
+            state.windows.correct(account, SentRequests.number(run, at), answer);
+        }
+    }
+
+    private void report(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            long number = SentRequests.number(run, at);
+            if (number != 0) {
+                reporter.accepted(state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at);
+            }
+        }
+    }
+}
