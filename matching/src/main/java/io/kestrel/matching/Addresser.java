@@ -64,20 +64,26 @@ final class Addresser {
         }
     }
 
-    /** Addresses the result that is about to be written. Every result of a block concerns the block's group. */
-    void address(Result result) {
-        Addressees to = result.to;
-        to.group = named ? group : 0;
+    /** Every result of a block concerns the block's group. */
+    void write(Result result) {
         if (named) {
-            long previousId = results.lastId();
-            to.back = previousId > blockAfterId ? 1 : previousId + 1 - lastResults.get(group);
-            int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : group;
-            to.makerGroup = makerGroup == group ? 0 : makerGroup;
-            if (makerGroup != group) {
-                to.makerBack = previousId + 1 - lastResults.get(makerGroup);
-                to.makerLag = result.sequence - lastSequences.get(makerGroup);
-                lastResults.set(makerGroup, previousId + 1);
-            }
+            address(result);
+        }
+        result.write(results.begin());
+        results.end();
+    }
+
+    private void address(Result result) {
+        Addressees to = result.to;
+        to.group = group;
+        long previousId = results.lastId();
+        to.back = previousId > blockAfterId ? 1 : previousId + 1 - lastResults.get(group);
+        int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : group;
+        to.makerGroup = makerGroup == group ? 0 : makerGroup;
+        if (makerGroup != group) {
+            to.makerBack = previousId + 1 - lastResults.get(makerGroup);
+            to.makerLag = result.sequence - lastSequences.get(makerGroup);
+            lastResults.set(makerGroup, previousId + 1);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.matching;
 
+import io.kestrel.protocol.FlatRequest;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
@@ -10,7 +11,7 @@ public final class BareBooks {
 
     private final Memory memory = new Memory(0);
     private final Batch batch = new Batch();
-    private final Queues queues = new Queues(memory);
+    private final Queues queues = new Queues(memory, Tuning.STANDARD);
     private final Matcher matcher =
             new Matcher(memory, batch, queues, new Ticker(memory, queues, MemoryOutbox::new), this::consume);
     private long sequence;
@@ -19,8 +20,10 @@ public final class BareBooks {
 
     /** Puts a request in the form that {@link #apply} takes. Its instrument must be below 2^24. */
     public static void pack(Request request, long[] rows, int row) {
+        FlatRequest flat = new FlatRequest();
+        flat.set(request);
         int at = row * ROW_LONGS;
-        rows[at] = (long) request.account << Integer.SIZE | (long) request.instrument << Byte.SIZE | Item.head(request);
+        rows[at] = (long) request.account << Integer.SIZE | (long) request.instrument << Byte.SIZE | flat.head;
         rows[at + 1] = request.number;
         rows[at + 2] = request.price;
         rows[at + 3] = request.quantity;
@@ -29,11 +32,10 @@ public final class BareBooks {
 
     /** What {@link #checksum} becomes with one more result. */
     public static long extend(long checksum, Result result) {
-        return extend(checksum, result.sequence, result.request, result.quantity, result.makerAccount, result.price);
-    }
-
-    private static long extend(long checksum, long sequence, long request, long lots, long maker, long price) {
-        return checksum * 31 + price * lots + lots + maker + sequence * request;
+        return checksum * 31
+                + (result.price + 1) * result.quantity
+                + result.makerAccount
+                + result.sequence * result.request;
     }
 
     public void apply(long[] rows) {
@@ -41,7 +43,7 @@ public final class BareBooks {
             at = fill(rows, at);
             matcher.begin();
             do {
-                queues.effort.allow(Effort.SLICE);
+                queues.effort.allow(Tuning.STANDARD.sliceOrders());
             } while (!matcher.run());
         }
     }
@@ -52,7 +54,7 @@ public final class BareBooks {
             int at = from + row * ROW_LONGS;
             Item item = batch.items[row];
             item.sequence = sequence + row + 1;
-            item.setHead((int) rows[at]);
+            item.head = (int) rows[at] & 0xFF;
             item.instrument = (int) rows[at] >>> Byte.SIZE;
             item.account = (int) (rows[at] >>> Integer.SIZE);
             item.number = rows[at + 1];
@@ -65,21 +67,9 @@ public final class BareBooks {
         return from + size * ROW_LONGS;
     }
 
-    private void consume(Outcomes.Outcome[] outcomes, int count, Item[] items) {
-        long sum = checksum;
-        for (int at = 0; at < count; at++) {
-            Outcomes.Outcome outcome = outcomes[at];
-            long fill = ((outcome.kind ^ Outcomes.FILL) - 1L) >> 63;
-            sum = extend(
-                    sum,
-                    items[outcome.item].sequence,
-                    outcome.request,
-                    outcome.quantity,
-                    outcome.makerAccount & fill,
-                    outcome.price & fill);
-        }
-        checksum = sum;
-        results += count;
+    private void consume(Result result) {
+        checksum = extend(checksum, result);
+        results++;
     }
 
     public long results() {
@@ -95,6 +85,6 @@ public final class BareBooks {
     }
 
     public long stateBytes() {
-        return memory.bytes();
+        return memory.bytes() + queues.shortcuts.bytes();
     }
 }

@@ -22,8 +22,6 @@ final class Branches extends Slab {
     private static final int PARENT = 1;
     private static final int CHILDREN = 32;
 
-    private static final int SUMMED = 1 << 8;
-
     private static final int RECORD_BYTES = 192;
 
     private final Leaves leaves;
@@ -33,7 +31,7 @@ final class Branches extends Slab {
         this.leaves = leaves;
     }
 
-    private long view(int branch) {
+    long view(int branch) {
         return base() + (long) branch * RECORD_BYTES;
     }
 
@@ -58,7 +56,7 @@ final class Branches extends Slab {
     }
 
     int count(int branch) {
-        return getInt(view(branch), COUNT) & ~SUMMED;
+        return getInt(view(branch), COUNT);
     }
 
     int child(int branch, int index) {
@@ -147,19 +145,5 @@ final class Branches extends Slab {
         } else {
             putInt(edit(node), PARENT, branch);
         }
-    }
-
-    /** Whether {@link Depth} holds this branch's current total. */
-    boolean isSummed(int branch) {
-        return (getInt(view(branch), COUNT) & SUMMED) != 0;
-    }
-
-    void setSummed(int branch, boolean summed) {
-        putInt(edit(branch), COUNT, count(branch) | (summed ? SUMMED : 0));
-    }
-
-    int touch(int branch) {
-        long record = view(branch);
-        return getInt(record, 0) + getInt(record, CHILDREN / 2) + getInt(record, CHILDREN);
     }
 }

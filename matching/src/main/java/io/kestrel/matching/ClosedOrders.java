@@ -1,5 +1,7 @@
 package io.kestrel.matching;
 
+import io.kestrel.state.Prefetcher;
+
 /**
  * Orders that have left the books but are still indexed, because nothing has looked up their buckets. Releasing many at
  * once lets those cache misses overlap. None is left between batches.
@@ -13,10 +15,10 @@ final class ClosedOrders {
     private final int[] buckets = new int[CAPACITY];
     private int count;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private int touched;
+    private final Prefetcher lines;
 
-    ClosedOrders(Orders orders, OrderIndex index) {
+    ClosedOrders(Orders orders, OrderIndex index, Prefetcher lines) {
+        this.lines = lines;
         this.orders = orders;
         this.index = index;
     }
@@ -29,16 +31,25 @@ final class ClosedOrders {
     }
 
     void release() {
-        int sum = 0;
         int size = index.buckets();
         for (int at = 0; at < count; at++) {
             buckets[at] = OrderIndex.bucket(orders.shortName(closed[at]), size);
-            sum += orders.account(index.first(buckets[at]));
+            lines.add(index.view(buckets[at]));
         }
-        touched = sum;
+        lines.fetch();
         for (int at = 0; at < count; at++) {
-            index.remove(buckets[at], closed[at]);
-            orders.free(closed[at]);
+            lines.add(orders.view(index.first(buckets[at])));
+        }
+        lines.fetch();
+        for (int at = 0; at < count; at++) {
+            lines.add(orders.view(orders.nextInBucket(index.first(buckets[at]))));
+        }
+        lines.fetch();
+
+        for (int at = 0; at < count; at++) {
+            long record = orders.edit(closed[at]);
+            index.remove(buckets[at], index.previous(buckets[at], closed[at]), record);
+            orders.release(closed[at], record);
         }
         count = 0;
     }

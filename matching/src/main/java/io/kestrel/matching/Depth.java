@@ -4,6 +4,7 @@ import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
+import io.kestrel.state.Prefetcher;
 import io.kestrel.state.Slab;
 
 /**
@@ -18,17 +19,23 @@ final class Depth {
     private final Leaves leaves;
     private final Branches branches;
     private final Effort effort;
+    private final Prefetcher lines = new Prefetcher(Branches.FANOUT);
     private final Totals leafTotals;
     private final Totals branchTotals;
 
-    /** Outside the digest, because a leader works some out for its queries. */
+    /** Zero is unknown, since no node is empty. They are outside the digest, because a leader works some out for its queries. */
     private static final class Totals extends Slab {
         Totals(Memory memory) {
-            super(memory, 0);
+            super(memory, Long.BYTES);
         }
 
         long get(int node) {
-            return getLong(base(), node);
+            return getLong(view(node), 0);
+        }
+
+        /** Node zero stands in for those beyond the end. */
+        long view(int node) {
+            return base() + ((long) node * Long.BYTES < lengthBytes() ? (long) node * Long.BYTES : 0);
         }
 
         void set(int node, long total) {
@@ -46,13 +53,21 @@ final class Depth {
         branchTotals = new Totals(memory);
     }
 
-    /** Call before any change to a leaf or to the quantity of an order in it. */
+    /** Call with any change to a leaf or to the quantity of an order in it. */
     void forget(int leaf) {
         if (leaves.isSummed(leaf)) {
             leaves.setSummed(leaf, false);
-            for (int branch = leaves.parent(leaf); branches.isSummed(branch); branch = branches.parent(branch)) {
-                branches.setSummed(branch, false);
+            leafTotals.set(leaf, 0);
+            for (int branch = leaves.parent(leaf); branchTotals.get(branch) != 0; branch = branches.parent(branch)) {
+                branchTotals.set(branch, 0);
             }
+        }
+    }
+
+    /** Call it for a root that is freed while its child stays. */
+    void forgetRoot(int branch) {
+        if (branchTotals.get(branch) != 0) {
+            branchTotals.set(branch, 0);
         }
     }
 
@@ -72,7 +87,7 @@ final class Depth {
     /** A node's total; or, as soon as it is known to be at least {@code enough}, any such number. */
     long total(int node, long enough) {
         if (node < 0) {
-            if (!leaves.isSummed(-node)) {
+            if (leafTotals.get(-node) == 0) {
                 if (effort.isSpent()) {
                     return enough;
                 }
@@ -82,18 +97,22 @@ final class Depth {
             }
             return leafTotals.get(-node);
         }
-        if (branches.isSummed(node)) {
+        if (branchTotals.get(node) != 0) {
             return branchTotals.get(node);
         }
         long sum = sumChildren(node, branches.count(node), enough);
         if (sum < enough) {
             branchTotals.set(node, sum);
-            branches.setSummed(node, true);
         }
         return sum;
     }
 
     private long sumChildren(int branch, int count, long enough) {
+        Totals totals = branches.child(branch, 0) < 0 ? leafTotals : branchTotals;
+        for (int index = 0; index < count; index++) {
+            lines.add(totals.view(Math.abs(branches.child(branch, index))));
+        }
+        lines.fetch();
         long sum = 0;
         for (int index = 0; index < count && sum < enough; index++) {
             sum = plus(sum, total(branches.child(branch, index), enough - sum));
@@ -102,6 +121,10 @@ final class Depth {
     }
 
     private long sumOrders(int leaf, int count) {
+        for (int rank = 0; rank < count; rank++) {
+            lines.add(orders.view(leaves.order(leaf, rank)));
+        }
+        lines.fetch();
         long sum = 0;
         for (int rank = 0; rank < count; rank++) {
             sum = plus(sum, orders.quantity(leaves.order(leaf, rank)));

@@ -2,9 +2,6 @@ package io.kestrel.matching;
 
 /** How many more orders may be visited before the loop must have its turn. Where work pauses never changes a result. */
 final class Effort {
-    /** About a millisecond. */
-    static final int SLICE = 4096;
-
     private int left;
 
     void allow(int orders) {

@@ -9,7 +9,7 @@ import io.kestrel.state.Memory;
  */
 final class FillOrKill {
     /** Most orders are decided within this many leaves, without any totals. */
-    private static final int SHORT_WALK_LEAVES = 4;
+    private static final int SHORT_WALK_LEAVES = 2;
 
     private static final int REMEMBERED_BLOCKERS = 64;
 
@@ -64,7 +64,7 @@ final class FillOrKill {
             if (killed) {
                 return Verdict.KILL;
             }
-            own = orders.older(owners.oldest(account, book));
+            own = owners.newestInRing(owners.oldest(account, book));
         }
         int blocker = findBlocker(owners.oldest(account, book));
         if (blocker == Orders.NONE && own != Orders.NONE) {

@@ -17,12 +17,16 @@ class Heads extends Slab {
         return (int) (lengthBytes() >>> 2);
     }
 
+    final long view(int list) {
+        return base() + (long) list * Integer.BYTES;
+    }
+
     final int first(int list) {
-        return getInt(base(), list);
+        return getInt(view(list), 0);
     }
 
     final void setFirst(int list, int order) {
-        putInt(edit(base() + (long) list * Integer.BYTES, Integer.BYTES), 0, order);
+        putInt(edit(view(list), Integer.BYTES), 0, order);
     }
 
     /** New lists are empty. */

@@ -15,6 +15,10 @@ import io.kestrel.state.Slab;
  */
 final class Leaves extends Slab {
     static final int SLOTS = 13;
+    static final int NO_STAMP = -1;
+
+    /** The bit next to a count. */
+    static final int WAS_SUMMED = 16;
 
     // The first line, as ints: the low bits of each key (or FREE), their high bits, and the ranks.
     private static final int LOW_KEYS = 0;
@@ -25,6 +29,9 @@ final class Leaves extends Slab {
     private static final int ORDERS = 16;
     private static final int PARENT = 29;
     private static final int SIDE = 30;
+
+    /** Keys up to these low bits do not lead to a later leaf. It may be lower than it could be. */
+    private static final int REACH = 31;
 
     private static final int RECORD_BYTES = 128;
 
@@ -47,7 +54,7 @@ final class Leaves extends Slab {
         this.orders = orders;
     }
 
-    private long view(int leaf) {
+    long view(int leaf) {
         return base() + (long) leaf * RECORD_BYTES;
     }
 
@@ -78,6 +85,7 @@ final class Leaves extends Slab {
         putInt(record, PARENT, Branches.NONE);
         putLong(record, RANKS_WORD, ALL_FREE);
         putInt(record, SIDE, side);
+        putInt(record, REACH, Integer.MAX_VALUE);
         return leaf;
     }
 
@@ -128,17 +136,19 @@ final class Leaves extends Slab {
         return countOf(getLong(record, RANKS_WORD)) < SLOTS && getInt(record, HIGH_KEY) == (int) (key >> LOW_BITS);
     }
 
-    /** Whether the leaf has room, has no total to forget, and has not been narrowed in this batch. */
-    boolean isReady(int leaf, long key, int stamp) {
-        long ranks = getLong(view(leaf), RANKS_WORD);
-        return ranks >>> STAMP_SHIFT != stamp && (ranks >>> COUNT_SHIFT & 31) < SLOTS && hasRoom(leaf, key);
-    }
-
-    /** Returns the order's place. The leaf must have room. */
-    int add(int leaf, long key, int order) {
+    /**
+     * Returns the order's place. Returns zero, changing nothing, if the leaf has no room, has a total to forget, or bears
+     * this stamp.
+     */
+    int add(int leaf, long key, int order, int stamp) {
         long record = edit(leaf);
         long ranks = getLong(record, RANKS_WORD);
-        int count = countOf(ranks);
+        int count = (int) (ranks >>> COUNT_SHIFT) & (15 | WAS_SUMMED);
+        if (count >= SLOTS
+                || (int) (ranks >>> STAMP_SHIFT) == stamp
+                || getInt(record, HIGH_KEY) != (int) (key >> LOW_BITS)) {
+            return 0;
+        }
         int rank = countAtMost(record, low(key));
         long slot = slot(ranks, count);
         long moved = ((1L << (4 * count)) - 1) & -(1L << (4 * rank));
@@ -147,7 +157,7 @@ final class Leaves extends Slab {
         return fill(leaf, record, slot, low(key), order);
     }
 
-    /** Returns how many orders are left in the leaf. */
+    /** Returns how many orders are left in the leaf, plus {@link #WAS_SUMMED} if it has a total to forget. */
     int remove(int place) {
         long record = edit(leafAt(place));
         long ranks = getLong(record, RANKS_WORD);
@@ -156,7 +166,7 @@ final class Leaves extends Slab {
         long closedUp = (ranks & ~moved) | ((ranks & SLOTS_MASK) >>> 4 & moved) | slot << (COUNT_SHIFT - 4);
         putLong(record, RANKS_WORD, closedUp - (1L << COUNT_SHIFT));
         putInt(record, LOW_KEYS + slot, FREE);
-        return countOf(ranks) - 1;
+        return ((int) (ranks >>> COUNT_SHIFT) & (15 | WAS_SUMMED)) - 1;
     }
 
     /** Moves the orders from {@code firstRank} on to the end of another leaf. */
@@ -175,6 +185,26 @@ final class Leaves extends Slab {
         }
         putLong(source, RANKS_WORD, sourceRanks - ((long) count << COUNT_SHIFT));
         putLong(target, RANKS_WORD, targetRanks + ((long) count << COUNT_SHIFT));
+    }
+
+    /** All ones if a new order with this key surely belongs in this leaf, which may be any leaf, even a free one. Else zero. */
+    int claims(int leaf, int side, long key) {
+        long record = view(leaf);
+        long ranks = getLong(record, RANKS_WORD);
+        int first = getInt(record, LOW_KEYS + slot(ranks, 0));
+        int foreign = (getInt(record, SIDE) ^ side) | (getInt(record, HIGH_KEY) ^ (int) (key >> LOW_BITS));
+        int reach = getInt(record, REACH);
+        return ~(foreign | -foreign | (countOf(ranks) - 1) | (low(key) - first) | reach | (reach - low(key))) >> 31;
+    }
+
+    /** After a split, once both halves have their floors. */
+    void divideReach(int left, long separator, int right, long oldFloor) {
+        putInt(edit(right), REACH, floorOf(right) == oldFloor ? getInt(view(left), REACH) : -1);
+        putInt(edit(left), REACH, floorOf(left) == floor(separator) ? low(separator) - 1 : Integer.MAX_VALUE);
+    }
+
+    void takeReach(int left, int right) {
+        putInt(edit(left), REACH, getInt(view(right), REACH));
     }
 
     int parent(int leaf) {
@@ -202,7 +232,7 @@ final class Leaves extends Slab {
                 (getLong(record, RANKS_WORD) & ~(-1L << STAMP_SHIFT)) | (long) stamp << STAMP_SHIFT);
     }
 
-    /** Whether {@link Depth} holds this leaf's current total. */
+    /** Whether {@link Depth} has a total for this leaf, which a change must make it forget. */
     boolean isSummed(int leaf) {
         return (getLong(view(leaf), RANKS_WORD) & SUMMED) != 0;
     }
@@ -210,11 +240,6 @@ final class Leaves extends Slab {
     void setSummed(int leaf, boolean summed) {
         long record = edit(leaf);
         putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
-    }
-
-    /** Reads the first line, which is all that adding and removing wait for. */
-    int touchKeys(int leaf) {
-        return getInt(view(leaf), HIGH_KEY);
     }
 
     private static int fill(int leaf, long record, long slot, int lowKey, int order) {

@@ -12,8 +12,8 @@ final class Levels {
     /** The rest of a level with more orders than this is added up from the tree's totals. */
     private static final int CROWD = 64;
 
-    private static final int LEAST_EFFORT = 4 * Effort.SLICE;
-    private static final int MOST_EFFORT = 64 * Effort.SLICE;
+    private static final int LEAST_EFFORT = 1 << 14;
+    private static final int MOST_EFFORT = 1 << 17;
 
     private final Queues queues;
     private final Leaves leaves;

@@ -1,12 +1,13 @@
 package io.kestrel.matching;
 
+import io.kestrel.state.Prefetcher;
+
 /**
- * Finds what a batch will need and brings it into the cache. Each step is taken for all the requests in one tight loop,
- * so their cache misses overlap instead of following one another. Memory that will only be written is left alone, since
- * a store that misses holds nothing up.
+ * Finds what a batch will need and brings it into the cache. Each step is taken for all the requests, and lists the lines
+ * that the next will read. So the batch waits for memory a few times, and not several times for each request.
  */
 final class LookAhead {
-    private static final int MAKERS_TOUCHED = 3;
+    private static final int MAKERS_FETCHED = 3;
 
     private final Item[] items;
     private final Books books;
@@ -15,27 +16,22 @@ final class LookAhead {
     private final Branches branches;
     private final OrderIndex index;
     private final Owners owners;
+    private final Prefetcher lines;
+    private final Shortcuts shortcuts;
 
     // Selections of the items, so that a loop over one has no need to ask what each item is.
     private final int[] amending = new int[Batch.CAPACITY];
     private final int[] entering = new int[Batch.CAPACITY];
     private final int[] searching = new int[Batch.CAPACITY];
+    private final int[] searched = new int[Batch.CAPACITY];
     private int amends;
     private int entries;
     private int searches;
-
-    /** By place in {@link #amending}: the order that is probably meant, and the name that it should have. */
-    private final int[] targets = new int[Batch.CAPACITY];
-
-    private final long[] names = new long[Batch.CAPACITY];
 
     /** The first leaves of the sides that will probably trade. */
     private final int[] fronts = new int[Batch.CAPACITY];
 
     private int takers;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private long touched;
 
     LookAhead(Batch batch, Queues queues, OrderIndex index, Owners owners) {
         items = batch.items;
@@ -43,25 +39,50 @@ final class LookAhead {
         orders = queues.orders;
         leaves = queues.leaves;
         branches = queues.branches;
+        lines = queues.lines;
+        shortcuts = queues.shortcuts;
         this.index = index;
         this.owners = owners;
     }
 
-    /** Earlier requests can make an item's leaf stale, so it is only a hint. Its other findings are exact. */
+    /** Earlier requests can make an item's leaf and target stale, so those are only hints. */
     void run(int size) {
+        boolean deep = shortcuts.fit(orders.size());
         select(size);
         aim();
         route();
-        touchTargets();
-        touchFronts();
-        while (searches > 0) {
-            descend();
-            touchBranches();
+        listFronts();
+        if (deep) {
+            listShortcuts();
+        } else {
+            beginSearches();
         }
+        lines.fetch();
+
+        listTargets();
+        listPileTops();
+        listMakers();
+        if (deep) {
+            takeShortcuts();
+        }
+        descend();
+        lines.fetch();
+
         passOverStrangers();
-        touchLeaves();
-        touchMakers();
-        touchTargetLeaves();
+        listMakersNeighbours();
+        descend();
+        int misses = deep ? confirmShortcuts() : 0;
+        lines.fetch();
+
+        listTargetsNeighbours();
+        do {
+            descend();
+            lines.fetch();
+        } while (searches > 0);
+        for (int at = 0; at < misses; at++) {
+            Item item = items[searched[at]];
+            shortcuts.setFirst(shortcuts.slot(item.side, item.key), -item.node);
+        }
     }
 
     private void select(int size) {
@@ -69,33 +90,29 @@ final class LookAhead {
         int enter = 0;
         for (int at = 0; at < size; at++) {
             Item item = items[at];
-            item.side |= Books.side(books.book(item.instrument), false);
+            item.side = Books.side(books.book(item.instrument), false) | item.buys();
             amending[amend] = at;
-            amend += Item.hasTarget(item.action);
+            amend += item.hasTarget();
             entering[enter] = at;
-            enter += Item.entersOrder(item.action);
+            enter += item.entersOrder();
         }
         amends = amend;
         entries = enter;
     }
 
     private void aim() {
-        OrderIndex heads = index;
-        int buckets = heads.buckets();
+        int buckets = index.buckets();
         for (int at = 0, count = amends; at < count; at++) {
             Item item = items[amending[at]];
-            long name = Orders.shortName(item.account, item.target);
-            int bucket = OrderIndex.bucket(name, buckets);
-            item.targetBucket = bucket;
-            names[at] = name;
-            targets[at] = heads.first(bucket);
+            item.targetBucket = OrderIndex.bucket(Orders.shortName(item.account, item.target), buckets);
+            lines.add(index.view(item.targetBucket));
         }
     }
 
     private void route() {
         int buckets = index.buckets();
         int piles = owners.piles();
-        int search = 0;
+        int rest = 0;
         int take = 0;
         for (int at = 0, count = entries; at < count; at++) {
             int entry = entering[at];
@@ -105,102 +122,138 @@ final class LookAhead {
             item.bucket = OrderIndex.bucket(Orders.shortName(item.account, item.number), buckets);
             item.pile = Owners.pile(item.account, Books.bookOf(side), piles);
             item.key = Books.key(side, price);
+            lines.add(index.view(item.bucket), owners.view(item.pile));
             int makers = Books.opposite(side);
             fronts[take] = books.front(makers);
             take += (int) (~(Books.key(makers, price) - books.bestBound(makers)) >>> 63);
-            int root = books.root(side) & -Item.mayRest(item.tif);
-            item.node = root;
-            searching[search] = entry;
-            search += isBranch(root);
+            item.node = Queues.NO_LEAF;
+            entering[rest] = entry;
+            rest += item.mayRest();
         }
-        searches = search;
+        entries = rest;
         takers = take;
     }
 
-    private void touchTargets() {
-        Orders records = orders;
-        int[] found = targets;
-        int sum = 0;
-        for (int at = 0, count = amends; at < count; at++) {
-            sum += records.account(found[at]);
+    private void beginSearches() {
+        int search = 0;
+        for (int at = 0, count = entries; at < count; at++) {
+            Item item = items[entering[at]];
+            item.node = books.root(item.side);
+            searching[search] = entering[at];
+            search += listNode(item.node);
         }
-        touched = sum;
+        searches = search;
     }
 
-    private void touchFronts() {
-        int sum = 0;
-        for (int at = 0, count = takers; at < count; at++) {
-            sum += leaves.touchKeys(fronts[at]) + leaves.side(fronts[at]);
+    private void listShortcuts() {
+        for (int at = 0, count = entries; at < count; at++) {
+            Item item = items[entering[at]];
+            lines.add(shortcuts.view(shortcuts.slot(item.side, item.key)));
         }
-        touched = sum;
+    }
+
+    private void takeShortcuts() {
+        for (int at = 0, count = entries; at < count; at++) {
+            Item item = items[entering[at]];
+            item.node = -shortcuts.first(shortcuts.slot(item.side, item.key));
+            long leaf = leaves.view(-item.node);
+            lines.add(leaf, leaf + Prefetcher.LINE_BYTES);
+        }
+    }
+
+    /** Begins a search for each that is wrong, and returns how many. */
+    private int confirmShortcuts() {
+        int misses = 0;
+        for (int at = 0, count = entries; at < count; at++) {
+            Item item = items[entering[at]];
+            searched[misses] = entering[at];
+            misses += 1 + leaves.claims(-item.node, item.side, item.key);
+        }
+        int search = 0;
+        for (int at = 0; at < misses; at++) {
+            Item item = items[searched[at]];
+            item.node = books.root(item.side);
+            searching[search] = searched[at];
+            search += listNode(item.node);
+        }
+        searches = search;
+        return misses;
     }
 
     private void descend() {
-        Branches tree = branches;
         int left = 0;
         for (int at = 0, count = searches; at < count; at++) {
             int search = searching[at];
             Item item = items[search];
-            int node = tree.childFor(item.node, item.key);
-            item.node = node;
+            item.node = branches.childFor(item.node, item.key);
             searching[left] = search;
-            left += isBranch(node);
+            left += listNode(item.node);
         }
         searches = left;
     }
 
-    private void touchBranches() {
-        Branches tree = branches;
-        int sum = 0;
-        for (int at = 0, count = searches; at < count; at++) {
-            sum += tree.touch(items[searching[at]].node);
+    /** Lists a branch's three lines or a leaf's two. Returns one for a branch, to be added without a jump. */
+    private int listNode(int node) {
+        long isBranch = -node >> 31;
+        long leaf = leaves.view(-node);
+        long record = leaf ^ ((leaf ^ branches.view(node)) & isBranch);
+        lines.add(record, record + Prefetcher.LINE_BYTES, record + (2 * Prefetcher.LINE_BYTES & isBranch));
+        return (int) -isBranch;
+    }
+
+    private void listFronts() {
+        for (int at = 0, count = takers; at < count; at++) {
+            long leaf = leaves.view(fronts[at]);
+            lines.add(leaf, leaf + Prefetcher.LINE_BYTES);
         }
-        touched = sum;
+    }
+
+    private void listTargets() {
+        for (int at = 0, count = amends; at < count; at++) {
+            Item item = items[amending[at]];
+            item.order = index.first(item.targetBucket);
+            lines.add(orders.view(item.order));
+        }
+    }
+
+    private void listPileTops() {
+        for (int at = 0, count = entries; at < count; at++) {
+            lines.add(orders.view(owners.first(items[entering[at]].pile)));
+        }
+    }
+
+    private void listMakers() {
+        for (int at = 0, count = takers; at < count; at++) {
+            for (int rank = 0; rank < MAKERS_FETCHED; rank++) {
+                lines.add(orders.view(leaves.order(fronts[at], rank)));
+            }
+        }
     }
 
     private void passOverStrangers() {
-        Orders records = orders;
-        int sum = 0;
         for (int at = 0, count = amends; at < count; at++) {
-            int order = records.selfOrNextInBucket(targets[at], names[at]);
-            targets[at] = order;
-            sum += records.account(order);
+            Item item = items[amending[at]];
+            int first = item.order;
+            long difference = orders.shortName(first) ^ Orders.shortName(item.account, item.target);
+            int stranger = (int) ((difference | -difference) >> 63);
+            item.previous = first & stranger;
+            item.order = first ^ ((first ^ orders.nextInBucket(first)) & stranger);
+            lines.add(orders.view(item.order));
         }
-        touched = sum;
     }
 
-    private void touchLeaves() {
-        int sum = 0;
-        for (int at = 0, count = entries; at < count; at++) {
-            Item item = items[entering[at]];
-            sum += leaves.touchKeys(-item.node) + index.first(item.bucket) + owners.newest(item.pile);
-        }
-        touched = sum;
-    }
-
-    private void touchMakers() {
-        int sum = 0;
+    private void listMakersNeighbours() {
         for (int at = 0, count = takers; at < count; at++) {
-            for (int rank = 0; rank < MAKERS_TOUCHED; rank++) {
-                sum += orders.account(leaves.order(fronts[at], rank));
-            }
+            owners.listNeighbours(orders.view(leaves.order(fronts[at], 0)), lines);
+            owners.listNeighbours(orders.view(leaves.order(fronts[at], 1)), lines);
         }
-        touched = sum;
     }
 
-    private void touchTargetLeaves() {
-        Orders records = orders;
-        Leaves tree = leaves;
-        int[] found = targets;
-        int sum = 0;
+    private void listTargetsNeighbours() {
         for (int at = 0, count = amends; at < count; at++) {
-            sum += tree.touchKeys(Leaves.leafAt(records.place(found[at])));
+            long record = orders.view(items[amending[at]].order);
+            lines.add(leaves.view(Leaves.leafAt(Orders.placeAt(record))));
+            owners.listNeighbours(record, lines);
         }
-        touched = sum;
-    }
-
-    /** One or zero, to be added without a jump. */
-    private static int isBranch(int node) {
-        return -node >>> 31;
     }
 }

@@ -1,7 +1,9 @@
 package io.kestrel.matching;
 
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
+import java.util.function.Consumer;
 
 /**
  * The matching rules: what each request does to the books, and which results it gives. A request that visits very many
@@ -20,7 +22,13 @@ final class Matcher {
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
     private final Ticker ticker;
-    private final Outcomes outcomes;
+    private final Consumer<Result> results;
+
+    // One of each kind, so that no reference is ever stored.
+    private final Result filled = result(Result.Kind.FILL);
+    private final Result cancelled = result(Result.Kind.CANCELLED);
+    private final Result reduced = result(Result.Kind.REDUCED);
+    private final Result missed = result(Result.Kind.MISSED);
 
     private int current;
     private boolean watched;
@@ -29,7 +37,7 @@ final class Matcher {
     private int nextOwned;
     private int lastOwned;
 
-    Matcher(Memory memory, Batch batch, Queues queues, Ticker ticker, Outcomes.Sink sink) {
+    Matcher(Memory memory, Batch batch, Queues queues, Ticker ticker, Consumer<Result> results) {
         this.batch = batch;
         this.queues = queues;
         this.ticker = ticker;
@@ -39,10 +47,16 @@ final class Matcher {
         index = new OrderIndex(memory, orders);
         owners = new Owners(memory, orders, effort);
         lookAhead = new LookAhead(batch, queues, index, owners);
-        readAhead = new ReadAhead(queues);
-        closed = new ClosedOrders(orders, index);
+        readAhead = new ReadAhead(queues, owners);
+        closed = new ClosedOrders(orders, index, queues.lines);
         fillOrKill = new FillOrKill(memory, queues, owners);
-        outcomes = new Outcomes(batch, sink);
+        this.results = results;
+    }
+
+    private static Result result(Result.Kind kind) {
+        Result result = new Result();
+        result.kind = kind;
+        return result;
     }
 
     /** Starts on the batch, which has just been filled. */
@@ -54,24 +68,29 @@ final class Matcher {
 
     /** Goes on with the batch. Returns true, having emptied it, or false for a pause. */
     boolean run() {
-        boolean done = applyRemaining();
-        outcomes.flush();
-        if (done) {
-            closed.release();
-            index.grow();
-            owners.grow();
-            batch.size = 0;
+        if (!applyRemaining()) {
+            return false;
         }
-        return done;
+        closed.release();
+        queues.mergeThinLeaves();
+        index.grow();
+        owners.grow();
+        batch.size = 0;
+        return true;
     }
 
     private boolean applyRemaining() {
         Item[] items = batch.items;
+        boolean anyWatched = ticker.hasWatched();
         for (int at = current, size = batch.size; at < size; at++) {
-            current = at;
             Item item = items[at];
-            watched = ticker.begin(item);
-            if (!(item.action == Item.NEW ? enter(item) : item.action == Item.CANCEL ? cancel(item) : amend(item))) {
+            if (anyWatched) {
+                watched = ticker.begin(item);
+            }
+            if (!(item.action() == Item.NEW
+                    ? enter(item)
+                    : item.action() == Item.CANCEL ? cancel(item) : amend(item))) {
+                current = at;
                 return false;
             }
         }
@@ -79,64 +98,64 @@ final class Matcher {
     }
 
     private boolean cancel(Item item) {
-        int order = findTarget(item);
-        if (order != Orders.NONE) {
-            cancelTarget(item, order);
+        if (findTarget(item)) {
+            cancelTarget(item);
         }
         return true;
     }
 
     private boolean amend(Item item) {
-        if (item.action == Item.CANCEL_ALL) {
+        if (item.action() == Item.CANCEL_ALL) {
             return cancelAll(item);
         }
-        boolean replaces = item.action == Item.REPLACE;
+        boolean replaces = item.action() == Item.REPLACE;
         if (item.quantity <= 0 || (replaces && item.price <= 0)) {
             return miss(item);
         }
-        int order = findTarget(item);
-        if (order == Orders.NONE) {
+        if (!findTarget(item)) {
             return true;
         }
+        int order = item.order;
         if (!replaces && item.quantity < orders.quantity(order)) {
             show(BookChange.Kind.REMOVED, order, item.quantity);
             queues.reduce(order, item.quantity);
-            outcomes.add(Outcomes.REDUCED, current, item.target, item.quantity);
+            emit(reduced, item, item.target, item.quantity);
             return true;
         }
-        cancelTarget(item, order);
-        item.action = Item.NEW;
+        cancelTarget(item);
+        item.makeNew();
         return !replaces || enter(item);
     }
 
-    /** The order, if it is open on this instrument. Otherwise the request has missed. */
-    private int findTarget(Item item) {
-        int order = index.find(item.targetBucket, item.account, item.target);
-        if (orders.book(order) == item.book()) {
-            return order;
+    /** Whether the target is open on this instrument. Otherwise the request has missed. */
+    private boolean findTarget(Item item) {
+        index.findTarget(item);
+        boolean open = orders.book(item.order) == item.book();
+        if (!open) {
+            miss(item);
         }
-        miss(item);
-        return Orders.NONE;
+        return open;
     }
 
     private boolean miss(Item item) {
-        outcomes.add(Outcomes.MISSED, current, item.number, 0);
+        emit(missed, item, item.number, 0);
         return true;
     }
 
-    private void cancelTarget(Item item, int order) {
-        withdraw(order, item.target);
-        index.remove(item.targetBucket, order);
-        orders.free(order);
+    private void cancelTarget(Item item) {
+        int order = item.order;
+        long record = orders.edit(order);
+        withdraw(item, order, record, item.target);
+        index.remove(item.targetBucket, item.previous, record);
+        orders.release(order, record);
     }
 
-    private void withdraw(int order, long request) {
-        long record = orders.edit(order);
+    private void withdraw(Item item, int order, long record, long request) {
         long lots = orders.quantityAt(record);
-        outcomes.add(Outcomes.CANCELLED, current, request, lots);
         show(BookChange.Kind.REMOVED, order, lots);
         owners.remove(order, record);
         queues.remove(record);
+        emit(cancelled, item, request, lots);
     }
 
     private boolean cancelAll(Item item) {
@@ -145,7 +164,7 @@ final class Matcher {
                 return false;
             }
             nextOwned = owners.oldest(item.account, item.book());
-            lastOwned = orders.older(nextOwned);
+            lastOwned = owners.newestInRing(nextOwned);
         }
         for (int walked = 0; nextOwned != Orders.NONE; walked++) {
             if (effort.isSpent()) {
@@ -158,7 +177,7 @@ final class Matcher {
                 readAhead.ring(order, lastOwned);
             }
             if (orders.account(order) == item.account && orders.book(order) == item.book()) {
-                withdraw(order, orders.request(order));
+                withdraw(item, order, orders.edit(order), orders.request(order));
                 closed.add(order);
             }
         }
@@ -180,10 +199,10 @@ final class Matcher {
                 return true;
             }
         }
-        if (Item.mayRest(item.tif) != 0) {
+        if (item.mayRest() != 0) {
             rest(item);
         } else {
-            outcomes.add(Outcomes.CANCELLED, current, item.number, item.quantity);
+            emit(cancelled, item, item.number, item.quantity);
         }
         return true;
     }
@@ -199,12 +218,12 @@ final class Matcher {
 
     /** Takes the fills off the item's quantity. If the rest would still cross, makes the item one that cannot rest. */
     private boolean take(Item item, int makers, long limit) {
-        if (item.tif == Item.FOK) {
+        if (item.tif() == Item.FOK) {
             FillOrKill.Verdict verdict = fillOrKill.judge(makers, limit, item);
             if (verdict != FillOrKill.Verdict.FILL) {
                 return verdict == FillOrKill.Verdict.KILL;
             }
-            item.tif = Item.IOC;
+            item.makeImmediate();
         }
         for (int fills = 0; item.quantity > 0; fills++) {
             int leaf = books.front(makers);
@@ -214,8 +233,8 @@ final class Matcher {
                 break;
             }
             int maker = queues.leaves.order(leaf, 0);
-            if (item.tif == Item.POST || orders.account(maker) == item.account) {
-                item.tif = Item.IOC;
+            if (item.tif() == Item.POST || orders.account(maker) == item.account) {
+                item.makeImmediate();
                 break;
             }
             if (effort.isSpent()) {
@@ -235,10 +254,11 @@ final class Matcher {
         long offered = orders.quantityAt(record);
         long lots = Math.min(taker.quantity, offered);
         taker.quantity -= lots;
-        Outcomes.Outcome fill = outcomes.add(Outcomes.FILL, current, taker.number, lots);
-        fill.makerAccount = orders.account(maker);
-        fill.makerRequest = orders.request(maker);
-        fill.price = price;
+        filled.takerBuys = Books.isBuy(taker.side);
+        filled.makerAccount = orders.account(maker);
+        filled.makerRequest = orders.request(maker);
+        filled.price = price;
+        emit(filled, taker, taker.number, lots);
         show(BookChange.Kind.TRADED, maker, lots);
         if (lots == offered) {
             owners.remove(maker, record);
@@ -247,6 +267,15 @@ final class Matcher {
         } else {
             queues.reduce(maker, lots);
         }
+    }
+
+    private void emit(Result result, Item item, long request, long quantity) {
+        result.sequence = item.sequence;
+        result.instrument = item.instrument;
+        result.account = item.account;
+        result.request = request;
+        result.quantity = quantity;
+        results.accept(result);
     }
 
     private void show(BookChange.Kind kind, int order, long lots) {

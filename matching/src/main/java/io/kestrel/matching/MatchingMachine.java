@@ -22,12 +22,12 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
-    private static final int LAYOUT_VERSION = 5;
+    private static final int LAYOUT_VERSION = 6;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
     private final RuleBook ruleBook = new RuleBook(memory);
-    private final Queues queues = new Queues(memory);
+    private final Queues queues;
     private final Batch batch = new Batch();
     private final RequestDecoder decoder = new RequestDecoder();
     private final int group;
@@ -41,17 +41,18 @@ public final class MatchingMachine implements Machine {
     private record Sender(int omsGroup, Outbox receipts) {}
 
     public MatchingMachine(int group, Outboxes outboxes) {
-        this(group, outboxes, Effort.SLICE);
+        this(group, outboxes, Tuning.STANDARD);
     }
 
-    MatchingMachine(int group, Outboxes outboxes, int sliceOrders) {
-        this.sliceOrders = sliceOrders;
+    MatchingMachine(int group, Outboxes outboxes, Tuning tuning) {
+        sliceOrders = tuning.sliceOrders();
+        queues = new Queues(memory, tuning);
         this.group = group;
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, batch, queues, ticker, new ResultEncoder(addresser, results));
+        matcher = new Matcher(memory, batch, queues, ticker, addresser::write);
     }
 
     @Override
@@ -162,6 +163,6 @@ public final class MatchingMachine implements Machine {
 
     /** The memory that the books, their indexes and their free records occupy. */
     public long stateBytes() {
-        return memory.bytes();
+        return memory.bytes() + queues.shortcuts.bytes();
     }
 }

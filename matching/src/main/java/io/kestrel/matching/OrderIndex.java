@@ -1,18 +1,19 @@
 package io.kestrel.matching;
 
 import io.kestrel.state.Memory;
+import io.kestrel.state.Prefetcher;
 
 /**
  * Finds an order by its account and request number. It is a hash table chained through the orders, newest first, so
  * adding one is two stores and a recent one is found at once. It grows a few buckets at a time (linear hashing).
  */
 final class OrderIndex extends Heads {
-    private static final int GROWTH_STEP = 64;
+    private static final int GROWTH_STEP = 256;
 
     private final Orders orders;
+    private final int[] moving = new int[GROWTH_STEP];
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private int touched;
+    private final Prefetcher lines = new Prefetcher(GROWTH_STEP);
 
     OrderIndex(Memory memory, Orders orders) {
         super(memory, GROWTH_STEP);
@@ -31,13 +32,25 @@ final class OrderIndex extends Heads {
         return bucket - (half & ((buckets - 1 - bucket) >> 31));
     }
 
-    /** The open order with this number, or none. */
-    int find(int bucket, int account, long request) {
-        int order = first(bucket);
-        while (order != Orders.NONE && !orders.isOpenAs(order, account, request)) {
+    /** Makes the item's order its open target or none, and its previous order right. */
+    void findTarget(Item item) {
+        int previous = item.previous;
+        int head = first(item.targetBucket);
+        int linked = head ^ ((head ^ orders.nextInBucket(previous)) & (-previous >> 31));
+        if (linked != item.order || !orders.isOpenAs(linked, item.account, item.target)) {
+            search(item);
+        }
+    }
+
+    private void search(Item item) {
+        int previous = Orders.NONE;
+        int order = first(item.targetBucket);
+        while (order != Orders.NONE && !orders.isOpenAs(order, item.account, item.target)) {
+            previous = order;
             order = orders.nextInBucket(order);
         }
-        return order;
+        item.previous = previous;
+        item.order = order;
     }
 
     void add(int bucket, int order, long record) {
@@ -45,18 +58,22 @@ final class OrderIndex extends Heads {
         setFirst(bucket, order);
     }
 
-    void remove(int bucket, int order) {
-        int previous = first(bucket);
-        if (previous == order) {
-            setFirst(bucket, orders.nextInBucket(order));
-            return;
-        }
-        for (int next; (next = orders.nextInBucket(previous)) != order; previous = next) {
+    /** The order before this one in its bucket, or none. */
+    int previous(int bucket, int order) {
+        int previous = Orders.NONE;
+        for (int next = first(bucket); next != order; next = orders.nextInBucket(next)) {
             if (next == Orders.NONE) {
                 throw new IllegalStateException("order " + order + " is not in its bucket, " + bucket);
             }
+            previous = next;
         }
-        Orders.setNextInBucketAt(orders.edit(previous), orders.nextInBucket(order));
+        return previous;
+    }
+
+    void remove(int bucket, int previous, long record) {
+        int next = Orders.nextInBucketAt(record);
+        setFirst(bucket, next ^ ((next ^ first(bucket)) & (-previous >> 31)));
+        Orders.setNextInBucketAt(orders.edit(previous), next);
     }
 
     /** Keeps five buckets for every four orders. */
@@ -65,31 +82,34 @@ final class OrderIndex extends Heads {
             int count = buckets();
             int from = count - Integer.highestOneBit(count);
             lengthen(count + GROWTH_STEP);
-            touchChains(from);
-            for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
-                split(bucket);
+            split(from);
+        }
+    }
+
+    /** Takes one order from each chain in turn, so that their cache misses overlap. */
+    private void split(int from) {
+        int chains = 0;
+        for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
+            moving[chains] = first(bucket);
+            chains += -moving[chains] >>> 31;
+            setFirst(bucket, Orders.NONE);
+        }
+        int buckets = buckets();
+        while (chains > 0) {
+            for (int at = 0; at < chains; at++) {
+                lines.add(orders.view(moving[at]));
             }
-        }
-    }
-
-    private void touchChains(int from) {
-        int sum = 0;
-        for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
-            sum += orders.account(first(bucket));
-        }
-        for (int bucket = from; bucket < from + GROWTH_STEP; bucket++) {
-            sum += orders.account(orders.nextInBucket(first(bucket)));
-        }
-        touched = sum;
-    }
-
-    private void split(int bucket) {
-        int next = first(bucket);
-        setFirst(bucket, Orders.NONE);
-        while (next != Orders.NONE) {
-            int order = next;
-            next = orders.nextInBucket(order);
-            add(bucket(orders.shortName(order), buckets()), order, orders.edit(order));
+            lines.fetch();
+            int left = 0;
+            for (int at = 0; at < chains; at++) {
+                int order = moving[at];
+                long record = orders.edit(order);
+                int next = Orders.nextInBucketAt(record);
+                add(bucket(orders.shortName(order), buckets), order, record);
+                moving[left] = next;
+                left += -next >>> 31;
+            }
+            chains = left;
         }
     }
 }

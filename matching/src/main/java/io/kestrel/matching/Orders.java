@@ -14,7 +14,7 @@ import io.kestrel.state.Slab;
  * from {@link #edit}, valid until the next order is created.
  */
 final class Orders extends Slab {
-    /** No order. It is closed, and in no book. */
+    /** No order. It is closed and in no book. Its links take the stores that would otherwise need a jump to avoid. */
     static final int NONE = Pool.NONE;
 
     private static final int RECORD_BYTES = 32;
@@ -44,7 +44,7 @@ final class Orders extends Slab {
         wide = new Pool(memory, 2);
     }
 
-    private long view(int order) {
+    long view(int order) {
         return base() + (long) order * RECORD_BYTES;
     }
 
@@ -81,8 +81,8 @@ final class Orders extends Slab {
         return Integer.toUnsignedLong(-extra);
     }
 
-    void free(int order) {
-        long record = edit(order);
+    void release(int order, long record) {
+        setNextInBucketAt(record, NONE);
         int quantity = getInt(record, QUANTITY);
         if (quantity < 0) {
             wide.free(-quantity);
@@ -160,16 +160,12 @@ final class Orders extends Slab {
         return getInt(view(order), NEXT_IN_BUCKET);
     }
 
-    static void setNextInBucketAt(long record, int next) {
-        putInt(record, NEXT_IN_BUCKET, next);
+    static int nextInBucketAt(long record) {
+        return getInt(record, NEXT_IN_BUCKET);
     }
 
-    /** The order itself if it has this name, and otherwise the next in its bucket, with no jump to mispredict. */
-    int selfOrNextInBucket(int order, long shortName) {
-        long record = view(order);
-        long difference = getLong(record, ACCOUNT / 2) ^ shortName;
-        int differs = (int) ((difference | -difference) >> 63);
-        return order ^ ((order ^ getInt(record, NEXT_IN_BUCKET)) & differs);
+    static void setNextInBucketAt(long record, int next) {
+        putInt(record, NEXT_IN_BUCKET, next);
     }
 
     /** See {@link Owners}. */

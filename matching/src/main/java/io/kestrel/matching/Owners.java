@@ -2,6 +2,7 @@ package io.kestrel.matching;
 
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.Memory;
+import io.kestrel.state.Prefetcher;
 
 /**
  * Finds the orders that one account has on one instrument, oldest first. Few are ever asked for, so the work waits for
@@ -15,6 +16,9 @@ final class Owners extends Heads {
     private static final int FIRST_PILES = 1 << 10;
     private static final int ORDERS_PER_PILE = 4;
 
+    /** Heads before the first table. Like no order, head zero takes the stores that belong nowhere. */
+    private static final int SPARE = 2;
+
     private final Orders orders;
     private final Effort effort;
 
@@ -26,7 +30,7 @@ final class Owners extends Heads {
     private boolean rising;
 
     Owners(Memory memory, Orders orders, Effort effort) {
-        super(memory, FIRST_PILES);
+        super(memory, SPARE + FIRST_PILES);
         this.orders = orders;
         this.effort = effort;
         rings = new HashIndex(memory);
@@ -38,22 +42,20 @@ final class Owners extends Heads {
 
     /** The size of the last table that fits in the array. The tables lie one after another. */
     int piles() {
-        return 1 << (Integer.numberOfTrailingZeros(Integer.highestOneBit((3 * length() + FIRST_PILES) / 4)) & ~1);
+        return 1
+                << (Integer.numberOfTrailingZeros(Integer.highestOneBit((3 * (length() - SPARE) + FIRST_PILES) / 4))
+                        & ~1);
     }
 
     static int pile(int account, int book, int piles) {
         int hash = account * 0x9E3779B1 + book * 0x85EBCA6B;
-        return (piles - FIRST_PILES) / 3 + (hash >>> (Integer.SIZE - Integer.numberOfTrailingZeros(piles)));
+        return SPARE + (piles - FIRST_PILES) / 3 + (hash >>> (Integer.SIZE - Integer.numberOfTrailingZeros(piles)));
     }
 
     void grow() {
         if (length() < orders.size() / ORDERS_PER_PILE) {
             lengthen(orders.size() / ORDERS_PER_PILE);
         }
-    }
-
-    int newest(int pile) {
-        return first(pile);
     }
 
     /** The top order's newer link is the complement of its pile. The bottom one's older link is to no order. */
@@ -69,14 +71,19 @@ final class Owners extends Heads {
         int older = Orders.olderAt(record);
         int newer = Orders.newerAt(record);
         Orders.setNewerAt(orders.edit(older), newer);
-        if (newer < 0) {
-            setFirst(~newer, older);
-        } else {
-            Orders.setOlderAt(orders.edit(newer), older);
-            if (Orders.isInRingAt(record)) {
-                leaveRing(order, newer);
-            }
+        int onTop = newer >> 31;
+        setFirst(~newer & onTop, older);
+        Orders.setOlderAt(orders.edit(newer & ~onTop), older);
+        if (Orders.isInRingAt(record)) {
+            leaveRing(order, newer);
         }
+    }
+
+    /** The lines that {@link #remove} writes. */
+    void listNeighbours(long record, Prefetcher lines) {
+        int newer = Orders.newerAt(record);
+        long above = orders.view(newer);
+        lines.add(orders.view(Orders.olderAt(record)), above ^ ((above ^ view(~newer)) & (newer >> 31)));
     }
 
     private void leaveRing(int order, int newer) {
@@ -102,6 +109,11 @@ final class Owners extends Heads {
     /** The start of a sorted owner's ring, or none. */
     int oldest(int account, int book) {
         return rings.firstRecord(hash(account, book));
+    }
+
+    /** The end of the ring that starts with this order, or none. */
+    int newestInRing(int oldest) {
+        return oldest == Orders.NONE ? Orders.NONE : orders.older(oldest);
     }
 
     private boolean sortPile(int pile) {

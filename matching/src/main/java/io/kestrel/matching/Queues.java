@@ -2,6 +2,7 @@ package io.kestrel.matching;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Prefetcher;
 
 /**
  * Each side's orders in price-time priority, as a B+ tree of orders. There are no price levels: a new order goes after
@@ -15,17 +16,25 @@ final class Queues {
 
     private static final int MAX_MERGED = 11;
 
+    /** Looking at the neighbours costs cache misses, so it is done only when a leaf falls to one of these counts. */
+    private static final int MERGE_AT = 1 << 4 | 1 << 2;
+
     final Books books;
     final Orders orders;
     final Leaves leaves;
     final Branches branches;
     final Depth depth;
 
+    final Shortcuts shortcuts;
     final Effort effort = new Effort();
+    final Prefetcher lines = new Prefetcher(8 * Batch.CAPACITY);
 
+    private final int[] thin = new int[Batch.CAPACITY];
+    private int thinCount;
     private int stamp;
 
-    Queues(Memory memory) {
+    Queues(Memory memory, Tuning tuning) {
+        shortcuts = new Shortcuts(tuning.shortcutOrders());
         books = new Books(memory);
         orders = new Orders(memory);
         leaves = new Leaves(memory, orders);
@@ -61,9 +70,9 @@ final class Queues {
 
     /** Returns the order's place. {@code earlierLeaf} is what {@link #leafFor} gave earlier in the batch, or none. */
     int add(int side, long key, int order, int earlierLeaf) {
-        boolean ready = earlierLeaf != NO_LEAF && leaves.isReady(earlierLeaf, key, stamp);
         books.lowerBestBound(side, key);
-        return leaves.add(ready ? earlierLeaf : makeRoom(side, key, earlierLeaf), key, order);
+        int place = earlierLeaf == NO_LEAF ? 0 : leaves.add(earlierLeaf, key, order, stamp);
+        return place != 0 ? place : leaves.add(makeRoom(side, key, earlierLeaf), key, order, Leaves.NO_STAMP);
     }
 
     private int makeRoom(int side, long key, int earlierLeaf) {
@@ -89,23 +98,60 @@ final class Queues {
     void remove(long record) {
         int leaf = Leaves.leafAt(Orders.placeAt(record));
         int left = takeOut(record);
-        // Looking at the neighbours costs cache misses, so it is done only twice as a leaf empties.
-        if (left == 4 || left == 2) {
-            mergeWithNeighbour(leaf);
+        thin[thinCount] = leaf;
+        thinCount += MERGE_AT >>> left & 1;
+        if (thinCount == thin.length) {
+            mergeThinLeaves();
         }
     }
 
     /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
     int takeOut(long record) {
         int place = Orders.placeAt(record);
-        int leaf = Leaves.leafAt(place);
         Orders.setPlaceAt(record, 0);
-        depth.forget(leaf);
         int left = leaves.remove(place);
+        if (left >= Leaves.WAS_SUMMED) {
+            depth.forget(Leaves.leafAt(place));
+            left -= Leaves.WAS_SUMMED;
+        }
         if (left == 0) {
-            dropLeaf(leaf);
+            dropLeaf(Leaves.leafAt(place));
         }
         return left;
+    }
+
+    /** Call it at the end of each batch. Together, the misses for parents and neighbours overlap. */
+    void mergeThinLeaves() {
+        for (int at = 0; at < thinCount; at++) {
+            lines.add(leaves.view(thin[at]) + Prefetcher.LINE_BYTES);
+        }
+        lines.fetch();
+        for (int at = 0; at < thinCount; at++) {
+            long parent = branches.view(leaves.parent(thin[at]));
+            lines.add(parent, parent + Prefetcher.LINE_BYTES, parent + 2 * Prefetcher.LINE_BYTES);
+        }
+        lines.fetch();
+        int pairs = 0;
+        for (int at = 0; at < thinCount; at++) {
+            int leaf = thin[at];
+            int parent = leaves.parent(leaf);
+            if (parent != Branches.NONE && leaves.count(leaf) > 0) {
+                int index = branches.indexOf(parent, -leaf);
+                long left = leaves.view(-branches.child(parent, Math.max(0, index - 1)));
+                long right = leaves.view(-branches.child(parent, Math.min(branches.count(parent) - 1, index + 1)));
+                lines.add(left, left + Prefetcher.LINE_BYTES);
+                lines.add(right, right + Prefetcher.LINE_BYTES);
+                thin[pairs++] = leaf;
+            }
+        }
+        lines.fetch();
+        thinCount = 0;
+        for (int at = 0; at < pairs; at++) {
+            // One that has been dropped since is empty. One that has been used again is as good as any.
+            if (leaves.count(thin[at]) > 0) {
+                mergeWithNeighbour(thin[at]);
+            }
+        }
     }
 
     private int firstLeafUnder(int from) {
@@ -126,9 +172,10 @@ final class Queues {
     /** Returns the half that takes the key. */
     private int split(int side, int leaf, long key) {
         int cut = leaves.rankFor(leaf, key);
+        long floor = leaves.floorOf(leaf);
         long separator;
-        if (leaves.floorOf(leaf) != Leaves.floor(key)) {
-            separator = Math.max(leaves.floorOf(leaf), Leaves.floor(key));
+        if (floor != Leaves.floor(key)) {
+            separator = Math.max(floor, Leaves.floor(key));
         } else {
             // A crowded price grows only at its end, so cutting there leaves full leaves behind it.
             if (cut <= Leaves.SLOTS / 2 || leaves.key(leaf, cut - 2) != key) {
@@ -142,6 +189,7 @@ final class Queues {
         if (cut == 0) {
             leaves.setFloor(leaf, key);
         }
+        leaves.divideReach(leaf, separator, right, floor);
         attachAfter(side, -leaf, separator, -right);
         return key < separator ? leaf : right;
     }
@@ -175,7 +223,9 @@ final class Queues {
             return false;
         }
         depth.forget(left);
+        depth.forget(right);
         leaves.move(right, 0, left);
+        leaves.takeReach(left, right);
         dropLeaf(right);
         return true;
     }
@@ -201,6 +251,7 @@ final class Queues {
         for (int root = books.root(side); root > 0 && branches.count(root) == 1; root = books.root(side)) {
             books.setRoot(side, branches.child(root, 0));
             branches.setParent(branches.child(root, 0), Branches.NONE);
+            depth.forgetRoot(root);
             branches.free(root);
         }
         if (books.front(side) == leaf) {

@@ -1,49 +1,58 @@
 package io.kestrel.matching;
 
+import io.kestrel.state.Prefetcher;
+
 /** For requests that close many orders: reads the next ones together, so that their cache misses overlap. */
 final class ReadAhead {
     /** How many orders to close between calls. */
     static final int STRIDE = 64;
 
+    /** Usually enough for a stride. */
+    private static final int LEAVES = 9;
+
     private final Queues queues;
     private final Orders orders;
     private final Leaves leaves;
-    private final int[] found = new int[STRIDE + Leaves.SLOTS];
+    private final int[] found = new int[LEAVES + LEAVES * Leaves.SLOTS];
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only fill the cache.
-    private int touched;
+    private final Owners owners;
+    private final Prefetcher lines;
 
-    ReadAhead(Queues queues) {
+    ReadAhead(Queues queues, Owners owners) {
+        this.owners = owners;
+        lines = queues.lines;
         this.queues = queues;
         orders = queues.orders;
         leaves = queues.leaves;
     }
 
     void front(int side) {
-        int count = 0;
+        int leafCount = 0;
         for (int leaf = queues.books.front(side);
-                leaf != Queues.NO_LEAF && count < STRIDE;
+                leaf != Queues.NO_LEAF && leafCount < LEAVES;
                 leaf = queues.nextLeaf(leaf)) {
-            for (int rank = 0; rank < leaves.count(leaf); rank++) {
-                found[count++] = leaves.order(leaf, rank);
+            found[leafCount++] = leaf;
+            lines.add(leaves.view(leaf), leaves.view(leaf) + Prefetcher.LINE_BYTES);
+        }
+        lines.fetch();
+        int count = LEAVES;
+        for (int at = 0; at < leafCount; at++) {
+            for (int rank = 0; rank < leaves.count(found[at]); rank++) {
+                found[count] = leaves.order(found[at], rank);
+                lines.add(orders.view(found[count++]));
             }
         }
-        int sum = 0;
-        for (int at = 0; at < count; at++) {
-            sum += orders.account(found[at]);
+        lines.fetch();
+        for (int at = LEAVES; at < count; at++) {
+            owners.listNeighbours(orders.view(found[at]), lines);
         }
-        touched = sum;
+        lines.fetch();
     }
 
     void ring(int from, int newest) {
-        int count = 0;
-        for (int order = from; order != newest && count < STRIDE; order = orders.newer(order)) {
-            found[count++] = Leaves.leafAt(orders.place(order));
+        for (int order = from, count = 0; order != newest && count < STRIDE; order = orders.newer(order), count++) {
+            lines.add(leaves.view(Leaves.leafAt(orders.place(order))));
         }
-        int sum = 0;
-        for (int at = 0; at < count; at++) {
-            sum += leaves.touchKeys(found[at]);
-        }
-        touched = sum;
+        lines.fetch();
     }
 }

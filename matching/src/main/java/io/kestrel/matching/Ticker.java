@@ -58,6 +58,11 @@ final class Ticker {
         return page(List.of(), false);
     }
 
+    /** Whether any book has ever been watched. */
+    boolean hasWatched() {
+        return watchedUntilMs.length() > 0;
+    }
+
     /** Starts a request, and returns whether its changes are wanted. */
     boolean begin(Item item) {
         int book = item.book();
@@ -89,7 +94,7 @@ final class Ticker {
     }
 
     private BookCall.Page page(List<BookCall.Level> levels, boolean more) {
-        return new BookCall.Page(watchedUntilMs.length() == 0 ? 0 : outbox().lastId(), levels, more);
+        return new BookCall.Page(hasWatched() ? outbox().lastId() : 0, levels, more);
     }
 
     private void write(BookChange.Kind kind, boolean buy, long price, long lots) {

@@ -17,7 +17,8 @@ import java.util.function.Function;
 
 /** A matching machine with its outputs kept in memory, beside the reference matcher. */
 final class Venue {
-    private static final int[] SLICES = {40, Effort.SLICE, 1, 300};
+    private static final List<Tuning> TUNINGS =
+            List.of(new Tuning(40, 200), Tuning.STANDARD, new Tuning(1, 0), new Tuning(300, 1000));
 
     private final Map<String, MemoryOutbox> outboxes = new HashMap<>();
     final ReferenceMatcher reference = new ReferenceMatcher();
@@ -26,12 +27,12 @@ final class Venue {
 
     MatchingMachine machine = newMachine();
 
-    /** Each pauses at other places than the last, which must change nothing. */
+    /** Each is tuned differently from the last, which must change nothing. */
     MatchingMachine newMachine() {
         return new MatchingMachine(
                 1,
                 name -> outboxes.computeIfAbsent(name, unused -> new MemoryOutbox()),
-                SLICES[machines++ % SLICES.length]);
+                TUNINGS.get(machines++ % TUNINGS.size()));
     }
 
     long lastResultId() {

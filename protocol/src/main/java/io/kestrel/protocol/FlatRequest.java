@@ -2,7 +2,7 @@ package io.kestrel.protocol;
 
 /**
  * A {@link Request} for the state machines' hottest loops. It holds no references, because storing one costs the collector
- * a fence, and is read with no jump that depends on the action or on the length of a number.
+ * a fence, and is read with no jump that depends on the length of a number, or on whether it is a new order or a cancel.
  */
 @SuppressWarnings("EnumOrdinal") // As on the wire.
 public class FlatRequest {
@@ -52,43 +52,61 @@ public class FlatRequest {
     }
 
     /**
-     * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, or has a
+     * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, is a mass cancel, or has a
      * number of over four bytes. Then {@link Request#read} must judge it.
      */
     public final boolean read(byte[] from, int start, int end) {
-        head = from[start];
-        int ifEnters = -entersOrder();
-        int ifQuantity = -hasQuantity();
-        int ifTarget = -hasTarget();
-        head &= 7 | (0x38 & ifEnters);
+        int action = from[start] & 7;
         int at = start + 1;
 
         int word = Varints.wordAt(from, at);
-        int length = Varints.bytes(word);
-        int spare = Integer.BYTES - length;
+        int extra = Varints.bytes(word) - 1;
+        int extras = extra;
         account = Varints.decode(word);
 
-        word = Varints.wordAt(from, at += length);
-        spare |= Integer.BYTES - (length = Varints.bytes(word));
+        word = Varints.wordAt(from, at += extra + 1);
+        extra = Varints.bytes(word) - 1;
+        extras |= extra;
         number = Varints.decode(word);
 
-        word = Varints.wordAt(from, at += length);
-        spare |= Integer.BYTES - (length = Varints.bytes(word));
+        word = Varints.wordAt(from, at += extra + 1);
+        extra = Varints.bytes(word) - 1;
+        extras |= extra;
         instrument = Varints.decode(word);
 
-        // A field that the action lacks is read all the same, and then neither used nor stepped over.
-        word = Varints.wordAt(from, at += length);
-        spare |= Integer.BYTES - (length = Varints.bytes(word) & ifEnters);
-        price = Varints.decode(word) & ifEnters;
+        // A new order has two more numbers, and a cancel has one. The second is read all the same.
+        word = Varints.wordAt(from, at += extra + 1);
+        extra = Varints.bytes(word) - 1;
+        extras |= extra;
+        int first = Varints.decode(word);
 
-        word = Varints.wordAt(from, at += length);
-        spare |= Integer.BYTES - (length = Varints.bytes(word) & ifQuantity);
-        quantity = Varints.decode(word) & ifQuantity;
+        word = Varints.wordAt(from, at += extra + 1);
+        int length = Varints.bytes(word);
+        if (action > CANCEL) {
+            return extras < Integer.BYTES && readAmendment(from, from[start], first, at, end);
+        }
+        int ifNew = action - CANCEL;
+        head = from[start] & (7 | (0x38 & ifNew));
+        price = first & ifNew;
+        quantity = Varints.decode(word) & ifNew;
+        target = first & ~ifNew;
+        return (extras | ((length - 1) & ifNew)) < Integer.BYTES && at + (length & ifNew) == end;
+    }
 
-        word = Varints.wordAt(from, at += length);
-        spare |= Integer.BYTES - (length = Varints.bytes(word) & ifTarget);
-        target = Varints.decode(word) & ifTarget;
-        return (spare | (CANCEL_ALL - action())) >= 0 && at + length == end;
+    /** A reduce has a quantity and a target, and a replace a price before them. */
+    private boolean readAmendment(byte[] from, int firstByte, int first, int at, int end) {
+        int action = firstByte & 7;
+        int ifReplace = REDUCE - action;
+        int second = Varints.wordAt(from, at);
+        int secondBytes = Varints.bytes(second) & ifReplace;
+        int last = Varints.wordAt(from, at + secondBytes);
+        head = firstByte & (7 | (0x38 & ifReplace));
+        price = first & ifReplace;
+        quantity = (Varints.decode(second) & ifReplace) | (first & ~ifReplace);
+        target = Varints.decode(last);
+        return action <= REPLACE
+                && Math.max(secondBytes, Varints.bytes(last)) <= Integer.BYTES
+                && at + secondBytes + Varints.bytes(last) == end;
     }
 
     public final void set(Request request) {

@@ -6,6 +6,8 @@ package io.kestrel.state;
  * the addresses are listed first, and the loop that reads them does nothing else.
  */
 public final class Prefetcher {
+    public static final int LINE_BYTES = 64;
+
     private final long[] addresses;
     private int size;
 
@@ -21,10 +23,35 @@ public final class Prefetcher {
         addresses[size++] = address;
     }
 
+    public void add(long first, long second) {
+        int at = size;
+        addresses[at] = first;
+        addresses[at + 1] = second;
+        size = at + 2;
+    }
+
+    public void add(long first, long second, long third) {
+        int at = size;
+        addresses[at] = first;
+        addresses[at + 1] = second;
+        addresses[at + 2] = third;
+        size = at + 3;
+    }
+
     public void fetch() {
+        // The compiler neither keeps fields in registers nor unrolls a loop across reads outside the heap.
+        long[] listed = addresses;
+        int count = size;
         int read = 0;
-        for (int at = 0; at < size; at++) {
-            read += Fields.getInt(addresses[at], 0);
+        int at = 0;
+        for (; at < count - 3; at += 4) {
+            read += Fields.getInt(listed[at], 0)
+                    + Fields.getInt(listed[at + 1], 0)
+                    + Fields.getInt(listed[at + 2], 0)
+                    + Fields.getInt(listed[at + 3], 0);
+        }
+        for (; at < count; at++) {
+            read += Fields.getInt(listed[at], 0);
         }
         sum = read;
         size = 0;
