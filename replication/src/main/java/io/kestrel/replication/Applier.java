@@ -87,7 +87,8 @@ final class Applier {
         // A new snapshot would send a follower that is fetching the last one back to its start.
         boolean awaited = patient && neededAfter <= snapshotIndex;
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
-        due &= !patient || replica.snapshots.hasRested();
+        // So would it slow a node that is catching up.
+        due &= !patient || (replica.snapshots.hasRested() && !isFarBehind());
         if ((snapshotWanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
             snapshotWanted = false;
             drawThreshold();

@@ -80,16 +80,19 @@ public final class Scene {
     private void timeCatchingUp(NodeConfig node, long fromUs) {
         long[] committed = {Long.MAX_VALUE};
         try {
+            if (Await.until(FIND, () -> cluster.status().node(node.name()).isHealthy())) {
+                noteSince(fromUs, node.name() + " votes and stores entries");
+            }
             if (Await.until(FIND, () -> hasCaughtUp(node, committed))) {
-                note(String.format(
-                        Locale.ROOT,
-                        "%s has caught up, %.1f s after its start",
-                        node.name(),
-                        (tapeUs() - fromUs) / 1e6));
+                noteSince(fromUs, node.name() + " has applied them all");
             }
         } catch (IOException | KestrelException e) {
             note("could not time the restart of " + node.name() + ": " + e.getMessage());
         }
+    }
+
+    private void noteSince(long fromUs, String what) {
+        note(String.format(Locale.ROOT, "%s, %.1f s after its start", what, (tapeUs() - fromUs) / 1e6));
     }
 
     /** A follower is always a little behind, so this compares it with what was {@code committed} at the last look. */
