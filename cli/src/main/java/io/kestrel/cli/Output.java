@@ -1,21 +1,24 @@
 package io.kestrel.cli;
 
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Standard output for rows. Unlike {@code System.out}, it is buffered and reports a full disk or a closed pipe. */
 final class Output implements Closeable {
-    private final BufferedWriter out = new BufferedWriter(
-            new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8), 1 << 16);
+    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+    private static final Pattern FORMULA = Pattern.compile("^[=+@-]");
+
+    private final OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
 
     /** Writes one CSV row. */
     void row(Object... fields) {
@@ -24,7 +27,7 @@ final class Output implements Closeable {
 
     void text(CharSequence lines) {
         try {
-            out.append(lines);
+            out.write(lines.toString().getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -47,7 +50,7 @@ final class Output implements Closeable {
             return field.toString();
         }
         // A spreadsheet would run a cell that starts like a formula.
-        String plain = text.replaceAll("\\p{Cc}", "?").replaceFirst("^[=+@-]", "'$0");
+        String plain = FORMULA.matcher(CONTROL.matcher(text).replaceAll("?")).replaceFirst("'$0");
         return plain.contains(",") || plain.contains("\"") ? '"' + plain.replace("\"", "\"\"") + '"' : plain;
     }
 }

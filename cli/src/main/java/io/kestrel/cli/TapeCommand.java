@@ -1,10 +1,12 @@
 package io.kestrel.cli;
 
+import io.kestrel.lab.Together;
 import io.kestrel.lab.csv.TableWriter;
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Generator;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeFile;
+import io.kestrel.lab.tape.Workload;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -44,16 +46,25 @@ final class TapeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Tape tape = Generator.generate(workload.toWorkload(rate, seconds, rampSeconds, instruments, accounts));
+        Workload wanted = workload.toWorkload(rate, seconds, rampSeconds, instruments, accounts);
         try (TableWriter csv = out == null
                 ? new TableWriter(new FileOutputStream(FileDescriptor.out), TapeFile.COLUMNS)
                 : TableWriter.create(out, TapeFile.COLUMNS)) {
-            TapeFile.write(tape, csv);
+            var written = Together.start(() -> true);
+            for (var rest = Generator.bySecond(wanted); rest.hasNext(); ) {
+                Tape second = rest.next();
+                written.await();
+                written = Together.start(() -> {
+                    TapeFile.write(second, csv);
+                    return true;
+                });
+            }
+            written.await();
         }
         System.err.printf(
                 Locale.ROOT,
                 "%,d requests; play them with --quote %d --base %d%n",
-                tape.rows(),
+                wanted.requests(),
                 Funding.AMPLE.quote(),
                 Funding.AMPLE.base());
         return 0;

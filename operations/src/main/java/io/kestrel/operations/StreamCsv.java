@@ -9,7 +9,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -25,6 +27,7 @@ public final class StreamCsv {
     private final Report report = new Report();
     private final BookChange change = new BookChange();
     private final StringBuilder out = new StringBuilder();
+    private final Map<Enum<?>, String> labels = new HashMap<>();
     private final String columns;
     private final Consumer<StringBuilder> fields;
 
@@ -139,7 +142,7 @@ public final class StreamCsv {
         }
     }
 
-    private static String label(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
+    private String label(Enum<?> constant) {
+        return labels.computeIfAbsent(constant, unspelt -> unspelt.name().toLowerCase(Locale.ROOT));
     }
 }

@@ -3,8 +3,10 @@ package io.kestrel.lab.tape;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
+import java.util.Iterator;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -36,7 +38,8 @@ public final class Generator {
     private final Workload workload;
     private final RandomGenerator random;
     private final Pairs pairs;
-    private final Tape tape = new Tape();
+    private Tape tape = new Tape();
+    private long rowsHandedOn;
     private final Request request = new Request();
     private final int[] lastNumbers;
     private final int[] drifts;
@@ -79,6 +82,19 @@ public final class Generator {
         return generator.tape;
     }
 
+    /** The same tape as {@link #generate(Workload)}, a second at a time, so that it need not fit in memory. */
+    public static Iterator<Tape> bySecond(Workload workload) {
+        Generator generator = new Generator(workload);
+        return IntStream.range(0, workload.seconds())
+                .mapToObj(second -> {
+                    generator.rowsHandedOn += generator.tape.rows();
+                    generator.tape = new Tape();
+                    generator.addSecond(second, 0);
+                    return generator.tape;
+                })
+                .iterator();
+    }
+
     /** The rate of each 10 ms is from half to one and a half times the mean; each second has its exact count. */
     private void addSecond(int second, int resting) {
         double[] ends = new double[SLOTS_PER_SECOND];
@@ -105,7 +121,7 @@ public final class Generator {
     }
 
     private void draw() {
-        if (introduced < workload.accounts() && tape.rows() % introductionGap == 0) {
+        if (introduced < workload.accounts() && (rowsHandedOn + tape.rows()) % introductionGap == 0) {
             rest(Action.NEW, introduced++, 0);
             return;
         }

@@ -7,6 +7,7 @@ import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.lab.Threads;
+import io.kestrel.lab.Together;
 import io.kestrel.lab.check.BrokenPromiseException;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -29,10 +30,12 @@ final class StreamCheck {
     private static final int ATTEMPTS = 50;
 
     private final Cluster cluster;
+    private final Taps taps;
     private final String stream;
     private final long lastId;
 
-    StreamCheck(Cluster cluster, String stream, long lastId) {
+    StreamCheck(Cluster cluster, Taps taps, String stream, long lastId) {
+        this.taps = taps;
         this.cluster = cluster;
         this.stream = stream;
         this.lastId = lastId;
@@ -41,14 +44,13 @@ final class StreamCheck {
     /** What the copies agree on. {@code end} is empty if all of them have been trimmed beyond it. */
     record Agreed(Optional<Position> end, String summary) {}
 
-    Agreed check(List<NodeConfig> holders, boolean published) throws IOException {
-        List<Copy> copies = new ArrayList<>();
-        for (NodeConfig holder : holders) {
-            copies.add(despiteTrims(() -> readFrom(holder)));
-        }
+    Agreed check(List<NodeConfig> holders, boolean published) {
+        List<Read> reads = new ArrayList<>();
+        holders.forEach(holder -> reads.add(() -> readFrom(holder)));
         if (published) {
-            copies.add(despiteTrims(this::readFromBus));
+            reads.add(this::readFromBus);
         }
+        List<Copy> copies = new ArrayList<>(Together.all(reads.stream().map(read -> () -> despiteTrims(read))));
         long read = copies.stream().mapToLong(Copy::messagesRead).sum();
         copies.removeIf(copy -> copy.end(stream).id() > lastId);
         for (Copy copy : copies) {
@@ -70,7 +72,7 @@ final class StreamCheck {
     }
 
     private Copy readFrom(NodeConfig holder) throws IOException {
-        NodeClient node = cluster.node(holder.name());
+        NodeClient node = taps.to(holder);
         if (!Await.until(TIMEOUT, () -> held(node).last().id() >= lastId)) {
             throw new KestrelException(holder.name() + " has not caught up: it holds " + stream + " through ID "
                     + held(node).last().id() + ", not " + lastId);

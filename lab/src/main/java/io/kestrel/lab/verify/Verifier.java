@@ -6,6 +6,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.lab.Together;
 import io.kestrel.lab.check.BrokenPromiseException;
 import io.kestrel.ledger.Audit;
 import io.kestrel.operations.Await;
@@ -120,22 +121,33 @@ public final class Verifier {
                 lastIds.merge(output.name(), output.last().id(), Math::max);
             }
         }
-        for (Map.Entry<String, List<NodeConfig>> held : holders.entrySet()) {
-            String stream = held.getKey();
-            StreamCheck.Agreed agreed = new StreamCheck(cluster, stream, requireNonNull(lastIds.get(stream)))
-                    .check(held.getValue(), drain.published().contains(stream));
-            findings.accept(agreed.summary());
-            if (Streams.kind(stream).equals("trades") && agreed.end().isPresent()) {
-                for (NodeState ledger : status.group(NodeConfig.LEDGER)) {
-                    if (ledger.isHealthy() && cluster.config().placement().isPostedBy(stream, ledger.name())) {
-                        checkLedger(ledger.config(), stream, agreed.end().get());
-                    }
-                }
-            }
+        try (Taps taps = new Taps(cluster)) {
+            Together.<List<String>>all(holders.entrySet().stream().map(held -> () -> {
+                        String stream = held.getKey();
+                        StreamCheck.Agreed agreed = new StreamCheck(
+                                        cluster, taps, stream, requireNonNull(lastIds.get(stream)))
+                                .check(held.getValue(), drain.published().contains(stream));
+                        return withLedgers(status, stream, agreed);
+                    }))
+                    .forEach(found -> found.forEach(findings));
         }
     }
 
-    private void checkLedger(NodeConfig ledger, String stream, Position end) throws IOException {
+    /** Compares the ledgers that post a stream with what its copies agree on, and returns all the findings. */
+    private List<String> withLedgers(ClusterStatus status, String stream, StreamCheck.Agreed agreed)
+            throws IOException {
+        List<String> found = new ArrayList<>(List.of(agreed.summary()));
+        if (Streams.kind(stream).equals("trades") && agreed.end().isPresent()) {
+            for (NodeState ledger : status.group(NodeConfig.LEDGER)) {
+                if (ledger.isHealthy() && cluster.config().placement().isPostedBy(stream, ledger.name())) {
+                    found.add(checkLedger(ledger.config(), stream, agreed.end().get()));
+                }
+            }
+        }
+        return found;
+    }
+
+    private String checkLedger(NodeConfig ledger, String stream, Position end) throws IOException {
         NodeClient node = cluster.node(ledger.name());
         for (long postedId = posted(node, stream); postedId < end.id(); postedId = posted(node, stream)) {
             long beforeId = postedId;
@@ -158,8 +170,8 @@ public final class Verifier {
             throw new BrokenPromiseException(
                     ledger.name() + "'s rows give " + audit.cursor() + ", but " + stream + " ends at " + end);
         }
-        findings.accept(String.format(
-                Locale.ROOT, "%s: holds each of the %,d trades of %s once", ledger.name(), end.id(), stream));
+        return String.format(
+                Locale.ROOT, "%s: holds each of the %,d trades of %s once", ledger.name(), end.id(), stream);
     }
 
     private static long posted(NodeClient ledger, String stream) {

@@ -22,6 +22,20 @@ class GeneratorTest {
     }
 
     @Test
+    void aTapeMadeASecondAtATimeIsTheSame() throws IOException {
+        Workload workload = new Workload(Workload.Mix.STEADY, 1_000, 5, 2, 6, 300, false, 1);
+        Tape joined = new Tape();
+        for (var rest = Generator.bySecond(workload); rest.hasNext(); ) {
+            Tape second = rest.next();
+            IntStream.range(0, second.rows())
+                    .forEach(row -> joined.add(second.dueUs(row), second.get(row, new Request())));
+        }
+
+        assertThat(TapeFileTest.csv(joined)).isEqualTo(TapeFileTest.csv(Generator.generate(workload)));
+        assertThat(joined.rows()).isEqualTo(workload.requests());
+    }
+
+    @Test
     void aBurstGrowsTheBookAndGivesFewResults() {
         ReferenceMatcher books = new ReferenceMatcher();
 

@@ -8,6 +8,7 @@ import io.kestrel.operations.ClusterStatus.StreamState;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Streams;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -100,6 +101,15 @@ record Scene(Cluster cluster, ClusterStatus status) {
             }
         }
         return enough[0] || trimmedId == 0 ? End.WHOLE : End.TRIMMED;
+    }
+
+    /** Searches one account's reports. Each starts with its account, so the others need no decoding. */
+    End searchReports(int omsGroup, int account, Visitor visitor) {
+        return search("oms-" + omsGroup, Streams.reports(omsGroup), (id, message) -> {
+            int start = message.position();
+            int length = message.remaining();
+            return message.count() == account && visitor.visit(id, message.wrap(message.buffer(), start, length));
+        });
     }
 
     private static boolean visit(Block block, Visitor visitor) {

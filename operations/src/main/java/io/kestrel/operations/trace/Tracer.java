@@ -180,11 +180,9 @@ public final class Tracer {
     private NavigableMap<Long, Report> findReports() {
         NavigableMap<Long, Report> found = new TreeMap<>();
         Report[] next = {new Report()};
-        scene.search(oms, Streams.reports(omsGroup), (id, message) -> {
+        scene.searchReports(omsGroup, account, (id, message) -> {
             Report report = next[0].read(message);
-            if (report.account != account
-                    || !report.kind.isNumbered()
-                    || (report.request != request && report.cause != request)) {
+            if (!report.kind.isNumbered() || (report.request != request && report.cause != request)) {
                 return false;
             }
             found.put(id, report);

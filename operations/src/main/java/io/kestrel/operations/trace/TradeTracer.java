@@ -96,8 +96,8 @@ final class TradeTracer {
         fills.forEach((id, terms) ->
                 ids.computeIfAbsent(terms, unused -> new TreeSet<>()).add(id));
         Report report = new Report();
-        scene.search("oms-" + omsGroup, Streams.reports(omsGroup), (id, message) -> {
-            if (id > firstId && report.read(message).account == account && report.kind == Report.Kind.FILL) {
+        scene.searchReports(omsGroup, account, (id, message) -> {
+            if (id > firstId && report.read(message).kind == Report.Kind.FILL) {
                 Optional.ofNullable(ids.get(Tracer.termsOf(report))).ifPresent(alike -> alike.add(id));
             }
             return id <= firstId;
