@@ -115,7 +115,9 @@ public final class Replica {
             polled.poll(nowNs);
         } while (!polled.equals(role));
         store.flush();
-        applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+        applier.tidy(
+                role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE,
+                role instanceof Leader leader ? leader : null);
         return role instanceof Leader leader && leader.isSending();
     }
 
