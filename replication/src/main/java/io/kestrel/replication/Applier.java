@@ -1,9 +1,5 @@
 package io.kestrel.replication;
 
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
 /** Applies committed entries, a bounded amount at a time, and decides when to snapshot and compact. */
 final class Applier {
     private static final int BYTES_PER_CYCLE = 128 << 10;
@@ -16,14 +12,11 @@ final class Applier {
     private long timeMs;
     private long snapshotAfterBytes;
     private boolean snapshotWanted;
-    private final Map<String, Long> upToDateAtNs = new TreeMap<>();
-    private long nextHandoverNs;
 
     Applier(Replica replica, StateMachine machine) {
         this.replica = replica;
         this.machine = machine;
         this.log = replica.log;
-        nextHandoverNs = replica.platform.nanoTime();
         skipTo(replica.snapshots.valid());
         drawThreshold();
     }
@@ -61,8 +54,7 @@ final class Applier {
 
     /** Returns whether committed entries are left. */
     boolean run() {
-        // The state stands still while it is written, so no write has to save an old value.
-        if (replica.installer.isBusy() || replica.snapshots.isReadingImage()) {
+        if (replica.installer.isBusy()) {
             return false;
         }
         if (machine.isPaused()) {
@@ -84,7 +76,7 @@ final class Applier {
     }
 
     /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
-    void tidy(long neededAfter, @Nullable Leader leader) {
+    void tidy(long neededAfter) {
         if (replica.installer.isBusy() || machine.isPaused()) {
             return;
         }
@@ -97,16 +89,7 @@ final class Applier {
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
         due &= !patient || (replica.snapshots.hasRested() && !isFarBehind());
-        due = due && (!patient || isMyTurn());
-        if (due && leader != null && patient) {
-            // A leader cannot stand still. It waits until its followers have had their turns, and then becomes one.
-            long nowNs = replica.platform.nanoTime();
-            if (log.position(appliedIndex) - log.position(snapshotIndex) >= 2 * everyBytes
-                    && nowNs - nextHandoverNs >= 0) {
-                nextHandoverNs = nowNs + 10 * replica.settings.electionTimeoutNs();
-                leader.transferTo("");
-            }
-        } else if ((snapshotWanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
+        if ((snapshotWanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
             snapshotWanted = false;
             drawThreshold();
             replica.snapshots.take(
@@ -116,18 +99,6 @@ final class Applier {
         if (log.bytesAfter(snapshotIndex) > everyBytes / 4) {
             replica.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex);
         }
-    }
-
-    void onPeerApplied(String peer, long index) {
-        if (index >= log.lastIndex() || (index >= log.baseIndex() && log.bytesAfter(index) < 8L * BYTES_PER_CYCLE)) {
-            upToDateAtNs.put(peer, replica.platform.nanoTime());
-        }
-    }
-
-    /** A member that is taking its turn, or catching up after it, sends no recent digests. */
-    private boolean isMyTurn() {
-        long nowNs = replica.platform.nanoTime();
-        return upToDateAtNs.values().stream().allMatch(atNs -> nowNs - atNs < 2 * replica.settings.electionTimeoutNs());
     }
 
     /** Members have the same log, and would otherwise all write their snapshots at once. */

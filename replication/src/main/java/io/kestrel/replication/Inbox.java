@@ -69,7 +69,6 @@ final class Inbox {
             }
         } else if (message instanceof PeerMessage.Digest digest) {
             replica.agreement.record(from, digest.index(), digest.digest());
-            replica.applier.onPeerApplied(from, digest.index());
         } else if (message instanceof PeerMessage.Ping ping) {
             if (!ping.isReply()) {
                 replica.peers.reply(link, new PeerMessage.Ping(true));

@@ -115,9 +115,7 @@ public final class Replica {
             polled.poll(nowNs);
         } while (!polled.equals(role));
         store.flush();
-        applier.tidy(
-                role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE,
-                role instanceof Leader leader ? leader : null);
+        applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
         return role instanceof Leader leader && leader.isSending();
     }
 
