@@ -20,7 +20,9 @@ final class Publication {
     /** Far above a publisher's window. */
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-    private static final int MAX_MESSAGES_A_TRANSACTION = 50_000;
+    /** About a publisher's window. Nothing is sent during a commit, so a refill is faster with fewer of them. */
+    private static final int MAX_MESSAGES_A_TRANSACTION = 200_000;
+
     private static final long WAKE_MS = 10;
 
     private final Epoch epoch;
