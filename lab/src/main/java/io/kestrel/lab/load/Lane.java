@@ -22,6 +22,8 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import io.netty.util.NetUtil;
+import java.net.Inet4Address;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -87,6 +89,9 @@ final class Lane implements DutyCycle {
         this.scoreboard = scoreboard;
         this.loop = loop;
         loop.pace(inOrder ? 0 : PACE_NS);
+        Inet4Address source =
+                (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
+        loop.execute(() -> loop.dialLoopbackFrom(source));
         traders = new TraderLoop(loop);
         this.gateways = gateways;
         keys = IntStream.of(new TapeIndex(tape).accounts())

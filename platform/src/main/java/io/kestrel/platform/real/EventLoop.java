@@ -11,6 +11,7 @@ import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Inet4Address;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private volatile boolean running = true;
     private long paceNs;
     private long nextTurnNs = System.nanoTime();
+    private long readNs = System.nanoTime();
     private volatile boolean failed;
 
     /** What the loops of one program share. Only a server has keys to check. */
@@ -159,6 +161,14 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         paceNs = intervalNs;
     }
 
+    /**
+     * Has connections to this machine come from another of its loopback addresses. Linux is slow to find a free port once
+     * one address has 14,000 connections to a server. Called on the loop.
+     */
+    public void dialLoopbackFrom(Inet4Address source) {
+        network.dialLoopbackFrom(source);
+    }
+
     /** Waits until the loop has been closed or has failed. */
     public void awaitEnd() {
         ended.join();
@@ -263,7 +273,12 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             LockSupport.parkNanos(nextTurnNs - polledNs);
         }
         boolean workLeft = io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+        // However long the rest of a turn takes, input that waits gets a third of the time.
+        while (workLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
+            workLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+        }
         long nowNs = nanoTime();
+        readNs = nowNs;
         nextTurnNs = workLeft ? nowNs : nowNs + paceNs;
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.

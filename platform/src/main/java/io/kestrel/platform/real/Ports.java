@@ -29,7 +29,10 @@ final class Ports {
     private static final int MAX_REFUSING = 64;
 
     private static final int BACKLOG = 65_535;
-    private static final int ACCEPTS_PER_TURN = 64;
+
+    /** Accepting is cheap, and a full listen queue costs whoever it drops a second. */
+    private static final int ACCEPTS_PER_TURN = 4_096;
+
     private static final long RETRY_ACCEPT_MS = 100;
 
     /** Takes a new connection on its own loop, with the reason to refuse it if there is one. */

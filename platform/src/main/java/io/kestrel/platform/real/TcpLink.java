@@ -7,6 +7,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.netty.channel.ChannelException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
@@ -70,12 +71,10 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         return wire;
     }
 
-    void connect(InetSocketAddress to, Supplier<@Nullable SSLEngine> encryption) {
+    void connect(@Nullable InetAddress from, InetSocketAddress to, Supplier<@Nullable SSLEngine> encryption) {
         try {
-            attach(TcpSocket.open(to)).dial(to, encryption.get());
-            abortAfter(
-                    Math.min(CONNECT_MS, network.handshakeMs()),
-                    "cannot connect to " + peer + ": no answer in " + CONNECT_MS + " ms");
+            attach(TcpSocket.open(to)).dial(from, to, encryption.get());
+            after(CONNECT_MS, this::checkConnected);
         } catch (IOException | ChannelException | Tls.Unavailable e) {
             abort("cannot connect to " + peer + ": " + describe(e));
         }
@@ -249,6 +248,13 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         requireNonNull(wire).queue.addFrame(frame, offset, length);
     }
 
+    /** A busy loop may not yet have looked at a socket that has connected. */
+    private void checkConnected() {
+        if (requireNonNull(wire).remoteAddress() == null) {
+            abort("cannot connect to " + peer + ": no answer in " + CONNECT_MS + " ms");
+        }
+    }
+
     private void limitHandshake() {
         abortAfter(network.handshakeMs(), "the handshake with " + peer + " took over " + network.handshakeMs() + " ms");
     }
@@ -272,8 +278,12 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     }
 
     private void abortAfter(long delayMs, String cause) {
+        after(delayMs, () -> abort(cause));
+    }
+
+    private void after(long delayMs, Runnable action) {
         cancelDeadline();
-        deadline = loop.netty().schedule(() -> abort(cause), delayMs, TimeUnit.MILLISECONDS);
+        deadline = loop.netty().schedule(action, delayMs, TimeUnit.MILLISECONDS);
     }
 
     private void cancelDeadline() {

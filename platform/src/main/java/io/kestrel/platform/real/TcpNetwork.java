@@ -8,6 +8,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Worker;
 import io.netty.util.NetUtil;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -27,6 +28,8 @@ final class TcpNetwork implements Network {
     private final Scratch scratch = new Scratch();
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
+
+    private @Nullable Inet4Address loopbackSource;
 
     TcpNetwork(EventLoop loop, io.netty.channel.EventLoop io, EventLoop.Host host) {
         this.loop = loop;
@@ -68,6 +71,10 @@ final class TcpNetwork implements Network {
     @Override
     public void flush() {
         flush(false);
+    }
+
+    void dialLoopbackFrom(Inet4Address source) {
+        loopbackSource = source;
     }
 
     Scratch scratch() {
@@ -124,7 +131,11 @@ final class TcpNetwork implements Network {
             link.abort("the host " + address.host() + " is unknown");
             return;
         }
-        link.connect(to, () -> host.tls().isRequiredFor(to) ? host.tls().client(address) : null);
+        boolean local = to.getAddress() instanceof Inet4Address peer && peer.isLoopbackAddress();
+        link.connect(
+                local ? loopbackSource : null,
+                to,
+                () -> host.tls().isRequiredFor(to) ? host.tls().client(address) : null);
     }
 
     private void accept(

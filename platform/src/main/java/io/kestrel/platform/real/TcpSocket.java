@@ -15,6 +15,7 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Inet4Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class TcpSocket extends Socket implements EpollIoHandle {
     // Linux's numbers for these options.
+    private static final int IPPROTO_IP = 0;
+    private static final int IP_BIND_ADDRESS_NO_PORT = 24;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_KEEPIDLE = 4;
     private static final int TCP_KEEPINTVL = 5;
@@ -58,6 +61,12 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
 
     /** Called once, after the descriptor has been closed. */
     void onClosed() {}
+
+    /** Fixes the address to connect from, and leaves the choice of a port until the peer is known. */
+    final void bindHost(InetAddress source) throws IOException {
+        setIntOpt(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+        bind(new InetSocketAddress(source, 0));
+    }
 
     final void watch(boolean reads, boolean writes) {
         if (isOpen()) {

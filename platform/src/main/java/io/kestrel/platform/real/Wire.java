@@ -1,6 +1,7 @@
 package io.kestrel.platform.real;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
@@ -58,9 +59,12 @@ final class Wire extends TcpSocket {
         watch(true, false);
     }
 
-    void dial(InetSocketAddress to, @Nullable SSLEngine engine) throws IOException {
+    void dial(@Nullable InetAddress from, InetSocketAddress to, @Nullable SSLEngine engine) throws IOException {
         encryption = engine == null ? null : new Encryption(engine, scratch);
         connecting = true;
+        if (from != null) {
+            bindHost(from);
+        }
         connect(to);
         watch(false, true);
     }
