@@ -25,7 +25,9 @@ final class Depth {
 
     /** Zero is unknown, since no node is empty. They are outside the digest, because a leader works some out for its queries. */
     private static final class Totals extends Slab {
-        Totals(Memory memory) {
+        private static final int GROWTH_BYTES = 64 << 10;
+
+Totals(Memory memory) {
             super(memory, Long.BYTES);
         }
 
@@ -38,8 +40,14 @@ final class Depth {
             return base() + ((long) node * Long.BYTES < lengthBytes() ? (long) node * Long.BYTES : 0);
         }
 
+        /** Grows by a step if it lacks the node, because touching megabytes at once could stall the loop. */
+        boolean reach(int node) {
+            long needed = (node + 1L) * Long.BYTES;
+            growBytes(Math.min(needed, lengthBytes() + GROWTH_BYTES));
+            return lengthBytes() >= needed;
+        }
+
         void set(int node, long total) {
-            growBytes((node + 1L) * Long.BYTES);
             putLong(edit(base() + (long) node * Long.BYTES, Long.BYTES), 0, total);
         }
     }
@@ -86,23 +94,25 @@ final class Depth {
 
     /** A node's total; or, as soon as it is known to be at least {@code enough}, any such number. */
     long total(int node, long enough) {
+        Totals totals = node < 0 ? leafTotals : branchTotals;
+        long sum = totals.get(Math.abs(node));
+        if (sum != 0) {
+            return sum;
+        }
+        if (!effort.isSpent() && !totals.reach(Math.abs(node))) {
+            effort.allow(0);
+        }
+        if (effort.isSpent()) {
+            return enough;
+        }
         if (node < 0) {
-            if (leafTotals.get(-node) == 0) {
-                if (effort.isSpent()) {
-                    return enough;
-                }
-                effort.spend(Leaves.SLOTS);
-                leafTotals.set(-node, sumOrders(-node, leaves.count(-node)));
-                leaves.setSummed(-node, true);
-            }
-            return leafTotals.get(-node);
-        }
-        if (branchTotals.get(node) != 0) {
-            return branchTotals.get(node);
-        }
-        long sum = sumChildren(node, branches.count(node), enough);
-        if (sum < enough) {
-            branchTotals.set(node, sum);
+            effort.spend(Leaves.SLOTS);
+            sum = sumOrders(-node, leaves.count(-node));
+            leaves.setSummed(-node, true);
+            totals.set(-node, sum);
+        } else {
+            sum = sumChildren(node, branches.count(node), enough);
+            totals.set(node, sum < enough ? sum : 0);
         }
         return sum;
     }
