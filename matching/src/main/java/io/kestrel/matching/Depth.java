@@ -27,7 +27,7 @@ final class Depth {
     private static final class Totals extends Slab {
         private static final int GROWTH_BYTES = 64 << 10;
 
-Totals(Memory memory) {
+        Totals(Memory memory) {
             super(memory, Long.BYTES);
         }
 

@@ -8,7 +8,8 @@ import io.kestrel.state.Prefetcher;
  * adding one is two stores and a recent one is found at once. It grows a few buckets at a time (linear hashing).
  */
 final class OrderIndex extends Heads {
-    private static final int GROWTH_STEP = 256; private static final int LARGE_ORDERS = 1 << 19;
+    private static final int GROWTH_STEP = 256;
+    private static final int LARGE_ORDERS = 1 << 19;
 
     private final Orders orders;
     private final int[] moving = new int[GROWTH_STEP];
@@ -79,7 +80,7 @@ final class OrderIndex extends Heads {
     /** Keeps five buckets for every four orders, and more in a large book, where each step along a chain is a miss. */
     void grow() {
         int size = orders.size();
-while (buckets() < size + size / 4 + Math.max(0, size - LARGE_ORDERS) / 2) {
+        while (buckets() < size + size / 4 + Math.max(0, size - LARGE_ORDERS) / 2) {
             int count = buckets();
             int from = count - Integer.highestOneBit(count);
             lengthen(count + GROWTH_STEP);
