@@ -1,4 +1,5 @@
 package io.kestrel.lab.bench;
+import org.agrona.IoUtil;
 
 import io.kestrel.lab.csv.Column;
 import io.kestrel.operations.NodeProcess;
@@ -12,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One node killed and started again, or frozen and woken.
+ * Something done to one node, and later undone.
  *
  * @param leader whether it strikes the group's leader, or else a follower, gateway or ledger
  */
@@ -21,14 +22,13 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
 
     private static final String SECONDS = "([0-9]{1,6}(?:\\.[0-9]{1,3})?)";
     private static final Pattern FORM =
-            Pattern.compile("(kill|freeze):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@"
+            Pattern.compile("(kill|wipe|freeze|slow):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@"
                     + SECONDS + "(?:\\+" + SECONDS + ")?");
 
-    /** SIGKILL or SIGSTOP. */
-    public enum Kind {
-        KILL,
-        FREEZE
-    }
+    private static final Duration STUTTER = Duration.ofMillis(40);
+
+/** SIGKILL, which a wipe follows with an empty data folder; or SIGSTOP, which a slow node gets half of the time. */
+public enum Kind { KILL, WIPE, FREEZE, SLOW }
 
     /** Reads {@code KIND:GROUP[/follower]@SECONDS[+SECONDS]}, such as {@code freeze:bus-1@20+0.5}. */
     public static Fault parse(String text) {
@@ -58,7 +58,11 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
             for (Fault fault : faults) {
                 List<NodeProcess> victim = new ArrayList<>();
                 steps.add(new Step(fault.at, now -> victim.add(fault.strike(now))));
-                steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get(0))));
+                for (int i = 2; fault.kind == Kind.SLOW && STUTTER.multipliedBy(i).compareTo(fault.lasts) < 0; i += 2) {
+steps.add(new Step(fault.at.plus(STUTTER.multipliedBy(i - 1)), now -> victim.get(0).resume()));
+steps.add(new Step(fault.at.plus(STUTTER.multipliedBy(i)), now -> victim.get(0).pause()));
+}
+steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get(0))));
             }
             steps.sort(Comparator.comparing(Step::at));
             for (Step step : steps) {
@@ -70,11 +74,12 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
 
     private record Step(Duration at, Script action) {}
 
-    private NodeProcess strike(Scene scene) throws IOException {
+    private boolean ends() { return kind == Kind.KILL || kind == Kind.WIPE; }
+
+private NodeProcess strike(Scene scene) throws IOException {
         NodeProcess victim = leader ? scene.leader(group) : scene.nonLeader(group);
         scene.mark(Column.spell(kind) + " " + victim.node().name() + (leader ? " (leader)" : ""));
-        if (kind == Kind.KILL) {
-            victim.kill();
+        if (ends()) { victim.kill();
         } else {
             victim.pause();
         }
@@ -82,9 +87,10 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
     }
 
     private void undo(Scene scene, NodeProcess victim) throws IOException {
-        scene.note((kind == Kind.KILL ? "restart " : "wake ") + victim.node().name());
-        if (kind == Kind.KILL) {
-            victim.awaitExit();
+        scene.note((ends() ? "restart " : "wake ") + victim.node().name());
+        if (ends()) { victim.awaitExit();
+if (kind == Kind.WIPE) { IoUtil.delete(victim.node().dataDir().toFile(), true); }
+
             scene.restart(victim);
         } else {
             victim.resume();
