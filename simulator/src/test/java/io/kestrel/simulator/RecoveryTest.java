@@ -1,4 +1,5 @@
 package io.kestrel.simulator;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -185,11 +186,16 @@ class RecoveryTest {
         scenario.group("matching-1").hosts().forEach(Host::start);
         scenario.waitSeconds(3);
         var unusedAnswer = scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new);
-        scenario.exchange.await(
-                "its election", () -> !scenario.statusOf(survivor).leader().isEmpty());
-
-        peers.forEach(peer -> peer.host().crash());
+        AtomicBoolean crashed = new AtomicBoolean();
+// At the election itself, because a wait for it may end only after the peers are admitted.
+scenario.world.trace().onEvent((host, event) -> {
+ if (host.equals(survivor.name()) && event.startsWith("elected") && !crashed.getAndSet(true)) {
+   scenario.world.after(0, () -> peers.forEach(peer -> peer.host().crash()));
+ }});
+scenario.exchange.await("its election", crashed::get);
         scenario.waitSeconds(1);
+assertThat(peers).allMatch(peer -> scenario.logOf(peer).stream().noneMatch(line -> line.startsWith("readmitted")));
+
         peers.forEach(peer -> peer.host().start());
 
         assertThat(scenario.awaitLeader("matching-1")).isEqualTo(survivor);
