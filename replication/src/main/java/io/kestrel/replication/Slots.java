@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Worker;
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps log files ready. Overwriting a file syncs about three times faster than growing one. */
 final class Slots {
@@ -15,14 +18,18 @@ final class Slots {
     private static final int READY = 2;
 
     /** Files are zeroed in small synced steps, so that the log's own syncs never queue behind much. */
-    private static final int STEP_BYTES = 128 << 10;
+    private static final int STEP_BYTES = 64 << 10;
+    /** Members fill their files together, so zeroing them at full speed would slow a majority's syncs at once. */
+    private static final long REST_NS = 3_000_000;
+
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(4 * STEP_BYTES).asReadOnlyBuffer();
 
     private final Disk disk;
     private final Worker worker;
     private final int segmentBytes;
     private final Deque<Segment.Slot> free = new ArrayDeque<>();
     private long nextNumber;
-    private boolean preparing;
+    private @Nullable Blank blank;
 
     Slots(Disk disk, Worker worker, int segmentBytes) throws IOException {
         this.disk = disk;
@@ -61,25 +68,57 @@ final class Slots {
         worker.call(() -> allocate(segmentBytes), memory -> recycle(new Segment.Slot(file, memory)));
     }
 
-    void poll() {
-        if (!preparing && free.size() < READY) {
-            preparing = true;
-            String file = PREFIX + nextNumber++;
-            worker.call(() -> zeroed(file), slot -> {
-                preparing = false;
-                recycle(slot);
-            });
+    void poll(long nowNs) {
+        if (blank == null && free.size() < READY) {
+            blank = new Blank(PREFIX + nextNumber++, nowNs);
+        }
+        if (blank != null) {
+            blank.poll(nowNs);
         }
     }
 
-    private Segment.Slot zeroed(String name) throws IOException {
-        ByteBuffer memory = allocate(segmentBytes);
-        try (Disk.LogFile file = disk.createLog(name)) {
-            for (int at = 0; at < segmentBytes; at += STEP_BYTES) {
-                file.append(memory.slice(at, Math.min(STEP_BYTES, segmentBytes - at)));
+    /** A new file on its way to being full of zeros. */
+    private final class Blank {
+        private final String name;
+        private long nextStepNs;
+        private boolean busy;
+        private int zeroedBytes;
+        /** Used only by the worker. */
+        private Disk.@Nullable LogFile file;
+
+        Blank(String name, long nowNs) {
+            this.name = name;
+            this.nextStepNs = nowNs;
+        }
+
+        void poll(long nowNs) {
+            if (busy || (!free.isEmpty() && nowNs - nextStepNs < 0)) {
+                return;
+            }
+            busy = true;
+            nextStepNs = nowNs + REST_NS;
+            // With no file to spare, the log is outrunning the small steps.
+            int bytes = Math.min(free.isEmpty() ? ZEROS.capacity() : STEP_BYTES, segmentBytes - zeroedBytes);
+            zeroedBytes += bytes;
+            if (bytes > 0) {
+                worker.run(() -> zero(bytes), () -> busy = false);
+            } else {
+                worker.call(this::finish, slot -> {
+                    blank = null;
+                    recycle(slot);
+                });
             }
         }
-        disk.syncFolder();
-        return new Segment.Slot(name, memory);
+
+        private void zero(int bytes) throws IOException {
+            file = file != null ? file : disk.createLog(name);
+            file.append(ZEROS.slice(0, bytes));
+        }
+
+        private Segment.Slot finish() throws IOException {
+            requireNonNull(file).close();
+            disk.syncFolder();
+            return new Segment.Slot(name, allocate(segmentBytes));
+        }
     }
 }

@@ -126,7 +126,7 @@ final class Store {
 
     /** Starts a sync of whatever has arrived, unless one is under way. */
     void flush() {
-        slots.poll();
+        slots.poll(platform.nanoTime());
         if (syncing || (log.isFlushed() && ballot.equals(syncedBallot) && waiting.isEmpty())) {
             return;
         }

@@ -1,5 +1,4 @@
 package io.kestrel.simulator;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.kestrel.simulator.world.SimLink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,14 +187,16 @@ class RecoveryTest {
         scenario.waitSeconds(3);
         var unusedAnswer = scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new);
         AtomicBoolean crashed = new AtomicBoolean();
-// At the election itself, because a wait for it may end only after the peers are admitted.
-scenario.world.trace().onEvent((host, event) -> {
- if (host.equals(survivor.name()) && event.startsWith("elected") && !crashed.getAndSet(true)) {
-   scenario.world.after(0, () -> peers.forEach(peer -> peer.host().crash()));
- }});
-scenario.exchange.await("its election", crashed::get);
+        // At the election itself, because a wait for it may end only after the peers are admitted.
+        scenario.world.trace().onEvent((host, event) -> {
+            if (host.equals(survivor.name()) && event.startsWith("elected") && !crashed.getAndSet(true)) {
+                scenario.world.after(0, () -> peers.forEach(peer -> peer.host().crash()));
+            }
+        });
+        scenario.exchange.await("its election", crashed::get);
         scenario.waitSeconds(1);
-assertThat(peers).allMatch(peer -> scenario.logOf(peer).stream().noneMatch(line -> line.startsWith("readmitted")));
+        assertThat(peers)
+                .allMatch(peer -> scenario.logOf(peer).stream().noneMatch(line -> line.startsWith("readmitted")));
 
         peers.forEach(peer -> peer.host().start());
 

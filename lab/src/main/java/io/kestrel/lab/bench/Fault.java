@@ -1,5 +1,4 @@
 package io.kestrel.lab.bench;
-import org.agrona.IoUtil;
 
 import io.kestrel.lab.csv.Column;
 import io.kestrel.operations.NodeProcess;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.IoUtil;
 
 /**
  * Something done to one node, and later undone.
@@ -21,14 +21,19 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
     public static final Duration USUAL_LENGTH = Duration.ofSeconds(3);
 
     private static final String SECONDS = "([0-9]{1,6}(?:\\.[0-9]{1,3})?)";
-    private static final Pattern FORM =
-            Pattern.compile("(kill|wipe|freeze|slow):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@"
-                    + SECONDS + "(?:\\+" + SECONDS + ")?");
+    private static final Pattern FORM = Pattern.compile(
+            "(kill|wipe|freeze|slow):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@" + SECONDS
+                    + "(?:\\+" + SECONDS + ")?");
 
     private static final Duration STUTTER = Duration.ofMillis(40);
 
-/** SIGKILL, which a wipe follows with an empty data folder; or SIGSTOP, which a slow node gets half of the time. */
-public enum Kind { KILL, WIPE, FREEZE, SLOW }
+    /** SIGKILL, which a wipe follows with an empty data folder; or SIGSTOP, which a slow node gets half of the time. */
+    public enum Kind {
+        KILL,
+        WIPE,
+        FREEZE,
+        SLOW
+    }
 
     /** Reads {@code KIND:GROUP[/follower]@SECONDS[+SECONDS]}, such as {@code freeze:bus-1@20+0.5}. */
     public static Fault parse(String text) {
@@ -58,11 +63,17 @@ public enum Kind { KILL, WIPE, FREEZE, SLOW }
             for (Fault fault : faults) {
                 List<NodeProcess> victim = new ArrayList<>();
                 steps.add(new Step(fault.at, now -> victim.add(fault.strike(now))));
-                for (int i = 2; fault.kind == Kind.SLOW && STUTTER.multipliedBy(i).compareTo(fault.lasts) < 0; i += 2) {
-steps.add(new Step(fault.at.plus(STUTTER.multipliedBy(i - 1)), now -> victim.get(0).resume()));
-steps.add(new Step(fault.at.plus(STUTTER.multipliedBy(i)), now -> victim.get(0).pause()));
-}
-steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get(0))));
+                for (int i = 2;
+                        fault.kind == Kind.SLOW && STUTTER.multipliedBy(i).compareTo(fault.lasts) < 0;
+                        i += 2) {
+                    steps.add(new Step(
+                            fault.at.plus(STUTTER.multipliedBy(i - 1)),
+                            now -> victim.get(0).resume()));
+                    steps.add(new Step(
+                            fault.at.plus(STUTTER.multipliedBy(i)),
+                            now -> victim.get(0).pause()));
+                }
+                steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get(0))));
             }
             steps.sort(Comparator.comparing(Step::at));
             for (Step step : steps) {
@@ -74,12 +85,15 @@ steps.add(new Step(fault.at.plus(fault.lasts), now -> fault.undo(now, victim.get
 
     private record Step(Duration at, Script action) {}
 
-    private boolean ends() { return kind == Kind.KILL || kind == Kind.WIPE; }
+    private boolean ends() {
+        return kind == Kind.KILL || kind == Kind.WIPE;
+    }
 
-private NodeProcess strike(Scene scene) throws IOException {
+    private NodeProcess strike(Scene scene) throws IOException {
         NodeProcess victim = leader ? scene.leader(group) : scene.nonLeader(group);
         scene.mark(Column.spell(kind) + " " + victim.node().name() + (leader ? " (leader)" : ""));
-        if (ends()) { victim.kill();
+        if (ends()) {
+            victim.kill();
         } else {
             victim.pause();
         }
@@ -88,8 +102,11 @@ private NodeProcess strike(Scene scene) throws IOException {
 
     private void undo(Scene scene, NodeProcess victim) throws IOException {
         scene.note((ends() ? "restart " : "wake ") + victim.node().name());
-        if (ends()) { victim.awaitExit();
-if (kind == Kind.WIPE) { IoUtil.delete(victim.node().dataDir().toFile(), true); }
+        if (ends()) {
+            victim.awaitExit();
+            if (kind == Kind.WIPE) {
+                IoUtil.delete(victim.node().dataDir().toFile(), true);
+            }
 
             scene.restart(victim);
         } else {
