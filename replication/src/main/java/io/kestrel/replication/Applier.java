@@ -7,6 +7,7 @@ final class Applier {
     private final Replica replica;
     private final StateMachine machine;
     private final Log log;
+    final Turns turns;
     private long commitIndex;
     private long appliedIndex;
     private long timeMs;
@@ -17,6 +18,7 @@ final class Applier {
         this.replica = replica;
         this.machine = machine;
         this.log = replica.log;
+        turns = new Turns(replica);
         skipTo(replica.snapshots.valid());
         drawThreshold();
     }
@@ -88,12 +90,16 @@ final class Applier {
         boolean awaited = patient && neededAfter <= snapshotIndex;
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
-        due &= !patient || (replica.snapshots.hasRested() && !isFarBehind());
+        due &= !patient || (replica.snapshots.hasRested() && !isFarBehind() && turns.isFree());
         if ((snapshotWanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
             snapshotWanted = false;
             drawThreshold();
+            turns.start();
             replica.snapshots.take(
                     appliedIndex, log.termAt(appliedIndex), timeMs, replica.membership.settle(appliedIndex));
+        }
+        if (replica.snapshots.isReadingImage()) {
+            turns.keep();
         }
         // Followers keep some log too, so that a new leader can serve a peer that is slightly behind.
         if (log.bytesAfter(snapshotIndex) > everyBytes / 4) {

@@ -69,6 +69,8 @@ final class Inbox {
             }
         } else if (message instanceof PeerMessage.Digest digest) {
             replica.agreement.record(from, digest.index(), digest.digest());
+        } else if (message instanceof PeerMessage.TakingSnapshot) {
+            replica.applier.turns.onPeerBusy();
         } else if (message instanceof PeerMessage.Ping ping) {
             if (!ping.isReply()) {
                 replica.peers.reply(link, new PeerMessage.Ping(true));

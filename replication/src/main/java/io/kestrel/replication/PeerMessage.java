@@ -82,6 +82,10 @@ public sealed interface PeerMessage {
     @Tag(14)
     record Commit(long term, long index) implements PeerMessage {}
 
+    /** The sender is copying its state. */
+    @Tag(15)
+    record TakingSnapshot() implements PeerMessage {}
+
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}
 }

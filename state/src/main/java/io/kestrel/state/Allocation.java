@@ -45,14 +45,18 @@ final class Allocation implements Runnable {
 
     /** The first {@code usedBytes} are in use. */
     void touchAhead(long usedBytes) {
-        requestedBytes = Math.max(requestedBytes, usedBytes & -HUGE_PAGE_BYTES);
         // A small array that has stopped growing should not cost several huge pages.
-        long wanted = usedBytes + Math.min(AHEAD_BYTES, 4 * usedBytes);
+        touch(usedBytes, usedBytes + Math.min(AHEAD_BYTES, 4 * usedBytes));
+    }
+
+    /** In the background. Pages that an earlier call has asked for are left out. */
+    void touch(long fromBytes, long wanted) {
+        requestedBytes = Math.max(requestedBytes, fromBytes & -HUGE_PAGE_BYTES);
         for (;
                 requestedBytes < wanted && requestedBytes + HUGE_PAGE_BYTES <= size + PAGE_BYTES;
                 requestedBytes += HUGE_PAGE_BYTES) {
             long from = requestedBytes;
-            TOUCHER.execute(() -> touch(from));
+            TOUCHER.execute(() -> touchPage(from));
         }
     }
 
@@ -60,9 +64,10 @@ final class Allocation implements Runnable {
     @Override
     public void run() {
         resize(0);
+        requestedBytes = 0;
     }
 
-    private void touch(long from) {
+    private void touchPage(long from) {
         lock.lock();
         try {
             for (long at = from; at < Math.min(from + HUGE_PAGE_BYTES, size - Long.BYTES); at += PAGE_BYTES) {

@@ -13,6 +13,7 @@ import java.util.List;
 public final class Memory {
     private final int layoutVersion;
     private final List<Region> arrays = new ArrayList<>();
+    private final Backlog backlog = new Backlog();
 
     /** An image is restored only by a machine with the same {@code layoutVersion}. */
     public Memory(int layoutVersion) {
@@ -27,6 +28,7 @@ public final class Memory {
     }
 
     void add(Region array, int words) {
+        array.shadow = new Shadow(arrays.size(), array, backlog);
         array.growTo(words);
         arrays.add(array);
     }
@@ -47,7 +49,7 @@ public final class Memory {
 
     /** The state as it is now, however it changes while the image is read. One image at a time. */
     public Image image() {
-        return new MemoryImage(layoutVersion, arrays);
+        return new MemoryImage(layoutVersion, arrays, backlog);
     }
 
     /** Loads an image into a machine that has applied nothing. Reads no further than the image's end. */

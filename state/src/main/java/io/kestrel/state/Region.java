@@ -25,6 +25,7 @@ abstract class Region {
     private static final long MIN_LARGE_BYTES = 64 << 20;
 
     private static final int AHEAD_WORDS = (int) (Allocation.AHEAD_BYTES / Long.BYTES);
+    private static final int LARGE_WORDS = 1 << 19;
     private static final int ZEROING_STEP_WORDS = 512;
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -42,7 +43,9 @@ abstract class Region {
     /** While an image is being read, it still needs the words below this index. */
     int uncopiedWords;
 
-    MemoryImage.@Nullable Part imagePart;
+    /** Null only in a {@link Backlog}. */
+    @Nullable
+    Shadow shadow;
 
     Region() {
         CLEANER.register(this, allocation);
@@ -60,7 +63,7 @@ abstract class Region {
     final long editAt(int index, int count) {
         long at = addressOf(index);
         if (index < uncopiedWords) {
-            requireNonNull(imagePart).beforeWrite(index, count);
+            requireNonNull(shadow).beforeWrite(index, count);
         }
         return at;
     }
@@ -87,6 +90,7 @@ abstract class Region {
             int end = Math.min(capacity, minWords + ZEROING_STEP_WORDS);
             UnsafeApi.setMemory(address + bytes(zeroedWords), bytes(end - zeroedWords), (byte) 0);
             zeroedWords = end;
+            noteSize();
         }
         words = Math.max(words, minWords);
     }
@@ -96,6 +100,28 @@ abstract class Region {
         reserve(minWords);
         zeroedWords = Math.max(zeroedWords, minWords);
         words = Math.max(words, minWords);
+        noteSize();
+    }
+
+    private void noteSize() {
+        if (zeroedWords > LARGE_WORDS && shadow != null) {
+            shadow.onLarge();
+        }
+    }
+
+    /** Has the first words backed by memory, in the background, without changing the length. */
+    final void touchInAdvance(int count) {
+        reserve(count);
+        allocation.touch(0, bytes(count));
+    }
+
+    /** Makes the array empty, and frees its memory. */
+    final void release() {
+        allocation.run();
+        address = 0;
+        words = 0;
+        zeroedWords = 0;
+        capacity = 0;
     }
 
     final long touchedBytes() {

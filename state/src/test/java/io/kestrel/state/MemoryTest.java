@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryTest {
@@ -54,6 +55,21 @@ class MemoryTest {
         LongArray copy = restored.array(0);
         restored.restore(new ByteArrayInputStream(bytes));
         assertThat(contents(copy)).isEqualTo(atStart);
+    }
+
+    @Test
+    void aLongBacklogIsGivenBackAndTheNextImageIsWholeToo() throws IOException {
+        array.grow(7 << 20);
+        for (int round = 1; round <= 2; round++) {
+            Image image = memory.image();
+            for (int index = 0; index < array.length(); index += 8) {
+                array.set(index, round);
+            }
+            Memory restored = new Memory(7);
+            LongArray copy = restored.array(0);
+            restored.restore(new ByteArrayInputStream(read(image, () -> {})));
+            assertThat(LongStream.of(contents(copy)).sum()).isEqualTo((round - 1L) * array.length() / 8);
+        }
     }
 
     @Test

@@ -24,7 +24,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Image;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times the order-management machine alone on a generated tape: each request, its receipt and its results. Each phase's
@@ -63,7 +66,9 @@ final class OmsBenchmark {
     private final long[] restingOrders = new long[ACCOUNTS + 1];
     private final Writer batch = new Writer();
     private final Tape tape;
+    private final ByteBuffer chunk = ByteBuffer.allocate(128 << 10);
     private int nextRow;
+    private @Nullable Image image;
 
     /** A gateway's batch, then an earlier batch's receipts, then a still earlier one's results. */
     private record Round(DirectBuffer batch, Block receipts, Excerpt results) {}
@@ -77,7 +82,7 @@ final class OmsBenchmark {
         Workload.Mix mix = Workload.Mix.valueOf(args[0].toUpperCase(Locale.ROOT));
         int resting = Integer.parseInt(args[1]) * MILLION;
         int millions = Integer.parseInt(args[2]);
-        int seconds = WARM_UP_MILLIONS + millions * (args.length - 3);
+        int seconds = WARM_UP_MILLIONS + 1 + millions * (args.length - 3);
         OmsBenchmark bench = new OmsBenchmark(
                 Generator.generate(new Workload(mix, MILLION, seconds, 0, INSTRUMENTS, ACCOUNTS, false, 1)));
         bench.setUp();
@@ -88,6 +93,9 @@ final class OmsBenchmark {
         for (int at = 3; at < args.length; at++) {
             bench.run("batches of " + args[at], millions * MILLION, Integer.parseInt(args[at]), bench::nextOnTape);
         }
+        // Half a second of the exchange's load.
+        bench.image = bench.oms.image();
+        bench.run("as a snapshot starts", 150_000, USUAL_BATCH, bench::nextOnTape);
     }
 
     /** Each instrument has a twin for the orders that only rest, so that the tape gives the same results with them. */
@@ -182,6 +190,9 @@ final class OmsBenchmark {
         for (Round round : rounds) {
             allocated -= threads.getCurrentThreadAllocatedBytes();
             long startNs = System.nanoTime();
+            if (image != null) {
+                image.writeTo(chunk.clear());
+            }
             oms.onSubmit(round.batch, 0);
             long submittedNs = System.nanoTime();
             oms.onBlock("receipts-1-1", round.receipts, 0);

@@ -1,0 +1,98 @@
+package io.kestrel.state;
+
+import static io.kestrel.state.Fields.getLong;
+import static io.kestrel.state.Fields.putLong;
+
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One array's share of a {@link MemoryImage}. It exists from the start: code that was compiled before this class was
+ * loaded would all be thrown away as the first image began.
+ */
+final class Shadow {
+    static final int MAX_RUN_WORDS = 8192;
+    private static final int LINE_WORDS = 8;
+    private static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
+
+    /** Room for a run of one line. */
+    static final int LEAST_ROOM_BYTES = Long.BYTES + LINE_BYTES;
+
+    private final int number;
+    private final Region array;
+    private final Backlog backlog;
+    private final UnsafeBuffer view = new UnsafeBuffer();
+
+    /** A bit for each line that has been saved. */
+    private long[] saved = new long[0];
+
+    Shadow(int number, Region array, Backlog backlog) {
+        this.number = number;
+        this.array = array;
+        this.backlog = backlog;
+    }
+
+    void start() {
+        saved = new long[array.words() / LINE_WORDS / Long.SIZE + 1];
+        array.uncopiedWords = array.words();
+    }
+
+    void onLarge() {
+        backlog.warmUp();
+    }
+
+    void beforeWrite(int index, int count) {
+        int end = Math.min(index + count, array.uncopiedWords);
+        for (int line = index / LINE_WORDS; line * LINE_WORDS < end; line++) {
+            if (!isSaved(line)) {
+                save(line);
+            }
+        }
+    }
+
+    private boolean isSaved(int line) {
+        return (saved[line / Long.SIZE] & (1L << line)) != 0;
+    }
+
+    private void save(int line) {
+        saved[line / Long.SIZE] |= 1L << line;
+        int first = line * LINE_WORDS;
+        int count = Math.min(LINE_WORDS, array.uncopiedWords - first);
+        long from = array.addressOf(first);
+        long to = backlog.append(1 + count);
+        putLong(to, 0, runHead(first, count));
+        for (int word = 0; word < count; word++) {
+            putLong(to, 1 + word, getLong(from, word));
+        }
+    }
+
+    /** Copies the highest run that is still needed, or returns false if there is none. */
+    boolean sweep(ByteBuffer out) {
+        int line = Math.floorDiv(array.uncopiedWords - 1, LINE_WORDS);
+        while (line >= 0 && isSaved(line)) {
+            line = saved[line / Long.SIZE] == -1 ? (line & -Long.SIZE) - 1 : line - 1;
+        }
+        if (line < 0) {
+            array.uncopiedWords = 0;
+            saved = new long[0];
+            return false;
+        }
+        int end = Math.min(array.uncopiedWords, (line + 1) * LINE_WORDS);
+        int lines = (out.remaining() - Long.BYTES) / LINE_BYTES;
+        int lowest = Math.max(line + 1 - lines, line & -(MAX_RUN_WORDS / LINE_WORDS));
+        while (line > lowest && !isSaved(line - 1)) {
+            line--;
+        }
+        int first = line * LINE_WORDS;
+        array.uncopiedWords = first;
+        out.putLong(runHead(first, end - first));
+        view.wrap(out);
+        array.copyTo(first, end - first, view, out.position());
+        out.position(out.position() + (end - first) * Long.BYTES);
+        return true;
+    }
+
+    private long runHead(int first, int count) {
+        return (long) first << Integer.SIZE | (long) count << Short.SIZE | number;
+    }
+}
