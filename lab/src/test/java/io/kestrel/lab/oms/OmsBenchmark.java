@@ -153,6 +153,9 @@ final class OmsBenchmark {
                 orders.end();
             }
             matcher.onBlock("orders-1-1", drain(orders), 0);
+            while (matcher.isPaused()) {
+                matcher.resume();
+            }
             receiptBlocks.add(drain(stream("receipts-1-1")));
             resultBlocks.add(drain(stream("results-1")));
             int lag = IN_FLIGHT / batchSize;
