@@ -10,7 +10,9 @@ import java.io.IOException;
 /** Runs a gateway: loops for the binary protocol, and {@link TextPorts}. */
 final class GatewayProcess {
     private static final int MAX_LOOPS = 4;
-    private static final long PACE_NS = 300_000;
+    private static final int FEW_ACCOUNTS = 100;
+    private static final int ACCOUNTS_PER_LOOP = 5_000;
+    private static final long PACE_NS = 400_000;
 
     private GatewayProcess() {}
 
@@ -28,13 +30,15 @@ final class GatewayProcess {
         start.serve(start.followRevocations());
     }
 
-    /** Sending to traders is most of a loop's work, so a gateway takes a share of the cores that other nodes leave. */
+    /** Sending is most of a loop's work and grows with its traders. Each further loop is more batches for the leader. */
     private static long loopCount(ClusterConfig config, NodeConfig node) {
         long gateways = config.members(NodeConfig.GATEWAY).stream()
                 .filter(gateway ->
                         gateway.address().host().equals(node.address().host()))
                 .count();
         long spareCores = Host.local().cores() - (config.nodesBeside(node) - gateways);
-        return Math.max(1, Math.min(MAX_LOOPS, (spareCores * 2 / 3 + 1) / gateways));
+        long accounts = config.accounts() / config.members(NodeConfig.GATEWAY).size();
+        long wanted = accounts <= FEW_ACCOUNTS ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
+        return Math.max(1, Math.min(Math.min(MAX_LOOPS, wanted), (spareCores * 2 / 3 + 1) / gateways));
     }
 }

@@ -37,7 +37,7 @@ public final class Jvm {
                 // The first touch of a page can stall a virtual machine for milliseconds.
                 "-XX:+AlwaysPreTouch",
                 "-Xmx" + node.heapMib() + "m",
-                "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 32 : 128) + "m",
+                "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 16 : 128) + "m",
                 "-XX:+UseG1GC",
                 // Growing the heap touches its new pages inside a pause, so it grows only when full, and never shrinks.
                 "-XX:GCTimeRatio=1",

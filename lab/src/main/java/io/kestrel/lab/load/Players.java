@@ -23,12 +23,17 @@ import org.agrona.collections.Int2IntHashMap;
 
 /** Spreads a tape's accounts over enough processes for their sockets, and enough lanes for their rate. */
 final class Players implements AutoCloseable {
-    /** One lane sends far more than this, but then requests begin to queue behind each other's system calls. */
-    private static final int REQUESTS_PER_LANE_SECOND = 25_000;
+    /** With a system call for each request, a lane that sent more would fall behind in a burst. */
+    private static final int REQUESTS_PER_LANE_SECOND = 35_000;
+
+    /** A lane with this few accounts makes few calls, however many requests it sends. */
+    private static final int FEW_ACCOUNTS = 100;
+
+    private static final int BATCHED_REQUESTS_PER_LANE_SECOND = 400_000;
 
     private static final int MAX_ACCOUNTS_PER_PROCESS = 50_000;
     /** The rest are left to a cluster on the same machine. */
-    private static final double SHARE_OF_CORES = 0.375;
+    private static final double SHARE_OF_CORES = 0.3;
 
     private static final long US_PER_SECOND = 1_000_000;
 
@@ -52,8 +57,7 @@ final class Players implements AutoCloseable {
         long rate = requests() * US_PER_SECOND / Math.max(US_PER_SECOND, tape.lengthUs());
         long wanted = options.threads() > 0
                 ? options.threads()
-                : Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, (long)
-                        (Host.local().cores() * SHARE_OF_CORES));
+                : Math.min(lanesFor(rate, accounts.length), (long) (Host.local().cores() * SHARE_OF_CORES));
         int lanes = inOrder ? 1 : (int) Math.max(1, Math.min(wanted, accounts.length));
         laneCount = ((lanes - 1) / processCount + 1) * processCount;
         scoreboardFile.toFile().deleteOnExit();
@@ -142,6 +146,11 @@ final class Players implements AutoCloseable {
             }
         }
         return own;
+    }
+
+    private static long lanesFor(long rate, int accounts) {
+        long batched = Math.max(rate / BATCHED_REQUESTS_PER_LANE_SECOND + 1, accounts / FEW_ACCOUNTS);
+        return Math.min(rate / REQUESTS_PER_LANE_SECOND + 1, batched);
     }
 
     /** Leaves room for the process's own files, and for connections that are closing while their successors open. */

@@ -23,7 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +50,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private volatile boolean running = true;
-    private long paceNs;
-    private long nextTurnNs = System.nanoTime();
+    private final Pace pace = new Pace();
     private long readNs = System.nanoTime();
     private volatile boolean failed;
 
@@ -158,7 +156,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
      * frame costs both ends more than the frame does. Called on the loop.
      */
     public void pace(long intervalNs) {
-        paceNs = intervalNs;
+        pace.set(intervalNs);
     }
 
     /**
@@ -269,17 +267,17 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     private boolean turn(boolean busy) {
         long polledNs = nanoTime();
-        if (!busy && nextTurnNs - polledNs > 0) {
-            LockSupport.parkNanos(nextTurnNs - polledNs);
+        if (!busy) {
+            pace.rest();
         }
-        boolean workLeft = io.run(busy ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+        boolean workLeft = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS) >= readsPerTurn;
         // However long the rest of a turn takes, input that waits gets a third of the time.
         while (workLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
             workLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
         }
         long nowNs = nanoTime();
         readNs = nowNs;
-        nextTurnNs = workLeft ? nowNs : nowNs + paceNs;
+        pace.onPolled(nowNs, workLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
             io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
@@ -290,8 +288,9 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             workLeft |= cycles.get(i).run(nowNs);
         }
         if (!failed) {
-            workLeft |= network.flush(!running) && network.flushUntil(nextTurnNs);
+            workLeft |= network.flush(!running) && network.flushUntil(pace.nextPollNs());
         }
+        pace.onWorked(nowNs, nanoTime());
         return workLeft;
     }
 
