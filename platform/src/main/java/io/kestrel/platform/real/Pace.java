@@ -20,6 +20,10 @@ final class Pace {
         this.intervalNs = intervalNs;
     }
 
+    boolean isSet() {
+        return intervalNs > 0;
+    }
+
     long nextPollNs() {
         return nextPollNs;
     }

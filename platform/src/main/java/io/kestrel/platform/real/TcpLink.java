@@ -41,6 +41,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private boolean open;
     private boolean closed;
     private boolean dirty;
+    private long dirtyNs;
 
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
 
@@ -122,6 +123,10 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         return identity == null ? peer : identity.subject() + " at " + peer;
     }
 
+    long dirtyNs() {
+        return dirtyNs;
+    }
+
     boolean isDialled() {
         return dialled;
     }
@@ -163,6 +168,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         if (!dirty) {
             network.markDirty(this);
             dirty = true;
+            dirtyNs = loop.nanoTime();
         }
     }
 
