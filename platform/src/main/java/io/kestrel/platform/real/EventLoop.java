@@ -227,10 +227,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         return io;
     }
 
-    boolean isPaced() {
-        return pace.isSet();
-    }
-
     boolean isRunning() {
         return running;
     }

@@ -20,10 +20,6 @@ final class Pace {
         this.intervalNs = intervalNs;
     }
 
-    boolean isSet() {
-        return intervalNs > 0;
-    }
-
     long nextPollNs() {
         return nextPollNs;
     }

@@ -41,7 +41,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private boolean open;
     private boolean closed;
     private boolean dirty;
-    private long dirtyNs;
 
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
 
@@ -123,10 +122,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         return identity == null ? peer : identity.subject() + " at " + peer;
     }
 
-    long dirtyNs() {
-        return dirtyNs;
-    }
-
     boolean isDialled() {
         return dialled;
     }
@@ -168,7 +163,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         if (!dirty) {
             network.markDirty(this);
             dirty = true;
-            dirtyNs = loop.nanoTime();
         }
     }
 

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class TcpNetwork implements Network {
     private static final int ACCEPTED_PER_TURN = 12;
 
-    /** How long a paced loop keeps a caller's frames, so that an answer and its executions leave in one send. */
-    private static final long HOLD_NS = 3_000_000;
-
     private final EventLoop loop;
     private final io.netty.channel.EventLoop io;
     private final EventLoop.Host host;
@@ -80,11 +77,6 @@ final class TcpNetwork implements Network {
         loopbackSource = source;
     }
 
-    private boolean isCallerDue() {
-        TcpLink oldest = dirtyAccepted.peek();
-        return oldest != null && (!loop.isPaced() || !loop.isRunning() || loop.nanoTime() - oldest.dirtyNs() > HOLD_NS);
-    }
-
     Scratch scratch() {
         return scratch;
     }
@@ -111,19 +103,19 @@ final class TcpNetwork implements Network {
             dirtyDialled.remove().flush();
         }
         for (int left = all ? Integer.MAX_VALUE : ACCEPTED_PER_TURN + dirtyAccepted.size() / 256;
-                left > 0 && isCallerDue();
+                left > 0 && !dirtyAccepted.isEmpty();
                 left--) {
             dirtyAccepted.remove().flush();
         }
-        return isCallerDue();
+        return !dirtyAccepted.isEmpty();
     }
 
     /** Writes more of the callers, until a time. Returns whether any are left. */
     boolean flushUntil(long deadlineNs) {
-        while (isCallerDue() && loop.nanoTime() - deadlineNs < 0) {
+        while (!dirtyAccepted.isEmpty() && loop.nanoTime() - deadlineNs < 0) {
             dirtyAccepted.remove().flush();
         }
-        return isCallerDue();
+        return !dirtyAccepted.isEmpty();
     }
 
     /** Netty closes the sockets when its loop shuts down. */
