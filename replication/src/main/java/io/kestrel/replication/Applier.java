@@ -2,7 +2,10 @@ package io.kestrel.replication;
 
 /** Applies committed entries, a bounded amount at a time, and decides when to snapshot and compact. */
 final class Applier {
-    private static final int BYTES_PER_CYCLE = 128 << 10;
+    /** About a millisecond of orders, which is how long a finished sync or a new entry may wait for the loop. */
+    private static final int BYTES_PER_CYCLE = 24 << 10;
+
+    private static final int FAR_BEHIND_BYTES = 8 << 20;
 
     private final Replica replica;
     private final StateMachine machine;
@@ -37,7 +40,7 @@ final class Applier {
     }
 
     boolean isFarBehind() {
-        return log.bytesAfter(appliedIndex) > 64L * BYTES_PER_CYCLE;
+        return log.bytesAfter(appliedIndex) > FAR_BEHIND_BYTES;
     }
 
     void commit(long index) {
