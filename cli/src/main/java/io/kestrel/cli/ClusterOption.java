@@ -22,6 +22,12 @@ final class ClusterOption {
             description = "Act with this key, not with one made from the cluster's secret.")
     private @Nullable Path keyFile;
 
+    static ClusterOption ofDir(Path dir) {
+        ClusterOption option = new ClusterOption();
+        option.dir = dir;
+        return option;
+    }
+
     Path file() {
         if (dir != null && config == null) {
             return Cluster.fileIn(dir);

@@ -5,11 +5,13 @@ import io.kestrel.client.RangeUnavailableException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code kestrel} command. Its subcommands fail by throwing; the exception's type picks the exit code. */
@@ -98,7 +100,19 @@ public final class Kestrel {
     private Kestrel() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine(args).execute(args));
+        Optional<StatusCommand> status = StatusCommand.ofUsualForm(args);
+        System.exit(
+                status.isPresent()
+                        ? runPlainly(status.get())
+                        : commandLine(args).execute(args));
+    }
+
+    private static int runPlainly(Callable<Integer> command) {
+        try {
+            return command.call();
+        } catch (Exception e) {
+            return report(e, new PrintWriter(System.err, true, Charset.defaultCharset()));
+        }
     }
 
     /** Builds only the subcommand that was asked for, if there is one: building them all slows every start. */
@@ -111,11 +125,10 @@ public final class Kestrel {
         (named.isEmpty() || args[0].equals("help") ? COMMANDS : named).forEach(line::addSubcommand);
         return line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setExecutionExceptionHandler(Kestrel::report);
+                .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed.getErr()));
     }
 
-    private static int report(Exception failure, CommandLine line, ParseResult parsed) {
-        PrintWriter err = line.getErr();
+    private static int report(Exception failure, PrintWriter err) {
         if (failure instanceof IllegalArgumentException) {
             err.println("kestrel: " + failure.getMessage());
             return ExitCode.USAGE;

@@ -4,7 +4,11 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,15 +28,41 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
+    /** Recognises {@code status --dir D [--json]} without the option parser, which would take a quarter of its time. */
+    static Optional<StatusCommand> ofUsualForm(String... args) {
+        List<String> words = new ArrayList<>(List.of(args));
+        StatusCommand command = new StatusCommand();
+        command.json = words.remove("--json");
+        int dir = List.of(args).indexOf("--dir") + 1;
+        if (words.size() != 3
+                || !args[0].equals("status")
+                || !words.get(1).equals("--dir")
+                || args[dir].startsWith("-")) {
+            return Optional.empty();
+        }
+        command.target = ClusterOption.ofDir(Path.of(args[dir]));
+        return Optional.of(command);
+    }
+
     @Override
     public Integer call() throws IOException {
         try (Cluster cluster = target.open();
                 Output out = new Output()) {
-            ClusterStatus status = cluster.status(Duration.ofMillis(Math.max(
-                    LEAST_WAIT_MS,
-                    DEADLINE_MS - ManagementFactory.getRuntimeMXBean().getUptime())));
+            ClusterStatus status = cluster.status(timeLeft());
             out.text(json ? StatusJson.of(status) : StatusTable.of(status));
         }
         return 0;
+    }
+
+    /** Has {@code up} load what only this command uses, because the launcher archives the classes of the first {@code up}. */
+    static void loadClasses(ClusterStatus status) throws IOException {
+        var unusedTime = timeLeft();
+        var unusedText = StatusJson.of(status);
+    }
+
+    private static Duration timeLeft() {
+        return Duration.ofMillis(Math.max(
+                LEAST_WAIT_MS,
+                DEADLINE_MS - ManagementFactory.getRuntimeMXBean().getUptime()));
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -23,7 +24,9 @@ final class UpCommand implements Callable<Integer> {
         Optional<Path> newDir = target.newDir();
         try (Cluster cluster = newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLayout()) : target.open()) {
             layout.requireAgreement(cluster);
-            System.out.print(StatusTable.of(cluster.up()));
+            ClusterStatus status = cluster.up();
+            StatusCommand.loadClasses(status);
+            System.out.print(StatusTable.of(status));
         }
         return 0;
     }

@@ -81,4 +81,20 @@ class UsageTest {
             local.run("key trade 1").failedWith(2, "is open to other users");
         }
     }
+
+    @Test
+    void onlyThePlainestStatusSkipsTheOptionParser() {
+        assertThat(List.of("status --dir d", "status --dir d --json", "status --json --dir d"))
+                .allMatch(line -> StatusCommand.ofUsualForm(line.split(" ", -1)).isPresent());
+        assertThat(List.of(
+                        "",
+                        "up --dir d",
+                        "status --dir",
+                        "status --dir --json d",
+                        "status --dir --help",
+                        "--json status --dir d",
+                        "status --dir d --key-file k"))
+                .noneMatch(
+                        line -> StatusCommand.ofUsualForm(line.split(" ", -1)).isPresent());
+    }
 }
