@@ -40,8 +40,10 @@ By the lower quartiles, that is about 2% unwatched, which is within the noise, a
 the node's work to checksum, store and send the stream, which was not measured. On a cluster, 205,000 requests gave 214,165 changes.
 
 The slowest page of a book of 1,000,000 orders (`--case C --resting 1000000 --watched 1`, four passes) took 3 to 23 ms
-when `sparse`, which is the worst of some 500 pages on a busy machine. When `crowded` at one price it took 21 to 97 ms. That stall remains:
-a page cannot end inside a level, because a change does not say whether its order stands before or after the cut.
+when `sparse`, which is the worst of some 500 pages on a busy machine. When `crowded` at one price it took 21 to 97 ms. A page cannot end
+inside a level, because a change does not say whether its order stands before or after the cut. So such a level is now
+[added up over several queries](order-book.md#long-requests). With 5,000,000 orders at one price, the worst page of six
+passes took 5 to 57 ms while some 60 other threads were competing for the 32 cores. It was not timed on a quiet machine.
 
 ## Checks
 

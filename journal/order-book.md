@@ -1,9 +1,10 @@
 # The order book
 
 The aim was five times exchange-core 0.5.3 on one thread, at most 64 bytes an order, and no input that makes matching
-slow. **The memory target is met. The speed target is not: we reach 2.2 times.**
+slow. **The memory target is met. The speed target is not: we reach 3.6 times like for like, and 2.6 with our decoding and
+encoding counted.** The first sections are about choosing the structure. [The second round](#the-second-round) kept it.
 
-## The comparison
+## The first comparison
 
 Both engines played the same two tapes: 3 million requests over 600 instruments and 40,000 accounts, about half new
 orders and 40% cancels. They ran alternately on an otherwise idle 32-core EPYC virtual machine with Java 17. Each figure
@@ -53,25 +54,99 @@ in one process, where two copies of one variant differed by up to 4%. The others
   With the request index it took two fifths of the time.
 - Varint decoding is a tenth of the profile, so we expected to win most of that back. We won nothing measurable.
 
+## The second round
+
+The profile of `516fabb` was flat: decoding 20%, lookups 32%, matching 39%. A book of 1,000 orders was no quicker than one
+of 100,000, so we measured the machine with small C loops before changing anything.
+
+| Cost | ns |
+| --- | --- |
+| A mispredicted jump | 10 |
+| A dependent read beyond the 1 MB cache | 150 to 290 |
+| The same among many, in a bare loop | 10 |
+| The same with 40 other instructions for each read | 24 |
+| A store that misses, with ten other stores after it | 19 |
+
+The machine was heavily shared, and one program's speed varied by a factor of two within minutes. So variants ran in one
+process and took turns every 150,000 requests. Two copies of one variant differed by up to 5%. Each figure is the change in
+time from the design before it; a blank was not measured.
+
+| Change | 100,000 resting | 5 million | Burst workload | Kept |
+| --- | --- | --- | --- | --- |
+| Requests as plain numbers, varints without jumps, unchecked addresses, tables of piles that grow (`c41ec34`) | -15% | -17% | -16% | yes |
+| Unlinking without jumps, deferred merges, results written at once | -5% | | +3% | yes |
+| Lookups that list addresses and then read them in a bare loop, against `c41ec34`'s loops that also compute | -1% | -10% | -16% | yes |
+| Batches of 256 instead of 128 | -1% | -8% | -2% | yes |
+| `Shortcuts`: a table from price to leaf | +2% | -11% | -6% | from 262,144 orders |
+| Reading five numbers of a request instead of six | -3% | | | yes |
+| Not fetching lines that are only written | +12% | +10% | | no |
+| A quarter as many piles | -1% | +2% | | no |
+| Twice as many buckets as orders | 0% | -5% | | in large books |
+| Leaves aligned to 128 bytes | +1% | -4% to +1% | | no |
+| Fetching the parents and orders of leaves about to split | +4% | -1% | +9% | no |
+| No index for `cancel_all` at all, to see its cost | -16% | -13% | | no |
+
+`c41ec34` is the losing design for lookups, and `2043f46` replaced it. The other losers were small edits, and were not
+committed.
+
+The final runs alternated on an idle machine, with tapes from a seed that no tuning had used. Our results on every tape
+equal `ReferenceMatcher`'s. Each cell has three runs, in millions of requests a second. The rows for `516fabb` shared the
+machine with two other benchmarks.
+
+| | 100,000 resting | 5 million resting |
+| --- | --- | --- |
+| exchange-core | 1.76, 2.36, 1.99 | 1.38, 1.49, 1.63 |
+| `516fabb` | 3.05, 4.55, 4.40 | 3.05, 2.76, 2.42 |
+| `47e794d` | 5.13, 6.14, 5.19 | 4.42, 3.94, 3.04 |
+| `47e794d --bare`, which times what exchange-core's harness times | 7.22, 7.34, 5.72 | 5.35, 5.48, 5.39 |
+
+More wrong guesses:
+
+- We counted instructions and expected `c41ec34` to halve the time. It took off a sixth.
+- A store that misses looked nearly free in C. In the matcher it is not, and fetching those lines too was worth a tenth.
+- Removing the last unpredictable jumps from a cancel gained nothing that we could measure.
+- Deciding a `fok` from totals alone, without reading each child node, made no measurable difference. It stayed because it
+  is less code.
+
 ## What stands between this and five times
 
-Five times is 95 ns a request for the small book and 125 ns for the large; we take 220 and 280. About a third goes to
-the batch lookups, which mostly wait for memory: a dependent read cost 150 ns there, and 10 ns when overlapped. The rest is
-spread thinly over decoding, the tree, the indexes and encoding. Removing instructions did not help, and a mispredicted
-jump cost 9 ns, so we suspect those. The machine has no performance counters, so that is not shown, and we do not claim
-that a limit of the machine has been reached.
+Five times is 100 ns a request for the small book and 134 ns for the large; bare, we take 139 and 186. With 1,000 resting
+orders, where everything fits the core's cache, a request took 55 to 70 ns at the machine's best. The rest is memory: by our
+count a request reads seven to nine lines outside that cache, and Java has no prefetch instruction, so the thread does
+nothing else while they come. Three or four of those lines serve `cancel_all`, for which exchange-core keeps no index.
+
+That is not a limit of the machine. One design that we did not build keeps new orders far from the best price out of the
+tree until they have survived a while. We estimated a fifth off on exchange-core's tape, where most cancels aim at recent
+orders, and a loss on the burst workload, where few orders are cancelled.
+
+## Long requests
+
+A sweep of 500,000 orders took 143 ms in one step, and the election timeout is 100 ms. Speed alone cannot fix that: ten
+times the book would need 20 ns an order, and we take 180. So the machine pauses, and `Applier` resumes it each cycle.
+
+| Work | How it resumes |
+| --- | --- |
+| A sweep | The item is left as the order that remains |
+| A mass cancel, and sorting piles into rings | A cursor |
+| Working out totals for a `fok` | From the start, finding the totals that it has already cached |
+| Adding up a crowded price for market data | The same. The leader answers with an empty page, and is asked again |
+
+In a real cluster, a `fok` with 2.5 million fills and a `cancel_all` of 2.5 million orders left every group in term 1. The
+property tests pause after 1, 40, 300 and 4,096 orders, and require the same results and digests.
 
 ## Hard cases
 
-`bench-book --case`, with 500,000 resting orders: medians of three, while five other benchmarks ran on the same machine.
+`bench-book --case C --resting N --requests 600000`, one run each on the shared machine. A step is one turn of the loop.
 
-| Case | Result |
-| --- | --- |
-| `sparse`, `crowded` | 3.5 and 3.7 M requests/s |
-| `scattered` | 1.9 M/s, at 188 bytes an order |
-| `sweep`, `cancel_all` of the whole book | 143 and 149 ms, in one step |
-| `cancel_all_elsewhere` | 6.0 M/s |
-| `fok_short`, `fok_own` (a third of the requests are near misses) | 0.67 and 0.60 M/s; the worst block took 22 and 80 ms |
+| Case | 500,000 resting | 5 million |
+| --- | --- | --- |
+| `sparse`, `crowded` | 2.2 and 1.8 M requests/s | 2.7 and 3.8 M/s |
+| `scattered` | 1.7 M/s, at 189 bytes an order | 1.7 M/s, at 186 bytes |
+| `sweep` | 108 ms, worst step 1.4 ms | 879 ms, worst step 1.1 ms |
+| `cancel_all` | 84 ms, worst step 1.0 ms | 1,183 ms, worst step 2.0 ms |
+| `cancel_all_elsewhere` | 4.8 M/s | 6.9 M/s |
+| `fok_short`, `fok_own` (a third of the requests are near misses) | 0.88 and 0.55 M/s | 0.48 and 0.26 M/s |
 
-The first near miss works out the totals, and later ones reuse them. An account with very many orders on a deep side
-can still make a `fok` slow again by replacing the one order that blocks it.
+A near miss costs about 5 microseconds in the larger book, and is the slowest request that gives one result. The first one
+works out the totals, and later ones reuse them. An account with very many orders on a deep side can still make a `fok` slow
+again by replacing the one order that blocks it; that delays its group, in slices.

@@ -12,14 +12,14 @@ final class Levels {
     /** The rest of a level with more orders than this is added up from the tree's totals. */
     private static final int CROWD = 64;
 
-    private static final int LEAST_EFFORT = 1 << 14;
+    private static final int LEAST_EFFORT = 1 << 12;
     private static final int MOST_EFFORT = 1 << 17;
 
     private final Queues queues;
     private final Leaves leaves;
     private final Branches branches;
 
-    /** Doubles while pages come back empty, so that adding up a level outruns the trading that changes it. */
+    /** Grows while pages come back empty, so that adding up a level outruns the trading that changes it. */
     private int effort = LEAST_EFFORT;
 
     private int leaf;
@@ -46,7 +46,7 @@ final class Levels {
             long key = leaves.key(leaf, rank);
             walked += sumLevel(side, key);
             if (queues.effort.isSpent()) {
-                effort = page.isEmpty() ? Math.min(2 * effort, MOST_EFFORT) : effort;
+                effort = page.isEmpty() ? Math.min(effort + effort / 8, MOST_EFFORT) : effort;
                 return true;
             }
             page.add(new BookCall.Level(Books.price(side, key), highLots, lowLots));

@@ -90,7 +90,7 @@ class TickerTest {
         }
 
         assertThat(book.levels(true)).containsOnlyKeys(10L).containsValue(BigInteger.valueOf(100_000));
-        assertThat(pages).isBetween(4, 10);
+        assertThat(pages).isBetween(4, 20);
     }
 
     @Example
