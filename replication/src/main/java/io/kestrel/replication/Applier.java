@@ -34,6 +34,11 @@ final class Applier {
         return appliedIndex;
     }
 
+    /** A paused entry counts as applied, but a query would see only part of it. */
+    long finishedIndex() {
+        return machine.isPaused() ? appliedIndex - 1 : appliedIndex;
+    }
+
     /** The time of the log's last entry. */
     long lastTimeMs() {
         return log.lastIndex() > appliedIndex ? log.entry(log.lastIndex()).timeMs() : timeMs;

@@ -136,7 +136,7 @@ final class Leader implements Role {
     void runConfirmed() {
         while (!confirmations.isEmpty()) {
             Confirmation next = confirmations.getFirst();
-            if (replica.applier.appliedIndex() < next.index
+            if (replica.applier.finishedIndex() < next.index
                     || !hasMajority(follower -> follower.standing.admitted() && follower.round >= next.round)) {
                 return;
             }

@@ -89,7 +89,7 @@ public final class Operator {
         });
     }
 
-    private void call(String group, boolean query, DirectBuffer body, Consumer<DirectBuffer> then) {
+    void call(String group, boolean query, DirectBuffer body, Consumer<DirectBuffer> then) {
         Caller caller =
                 callers.computeIfAbsent(group, name -> new Caller(requireNonNull(platform), config.members(name), KEY));
         caller.call(query, body, new Caller.Answer() {

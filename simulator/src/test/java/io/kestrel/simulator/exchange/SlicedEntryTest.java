@@ -1,0 +1,56 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.protocol.TimeInForce.GTC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Request;
+import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SlicedEntryTest {
+    /** Cancelling these takes longer than a query's way to the leader and round its followers. */
+    private static final int ORDERS = 300_000;
+
+    @Test
+    void aQuerySeesAllOfAMassCancelThatWasCommittedBeforeIt() {
+        TradingFloor floor = new TradingFloor();
+        Seat seat = floor.logOn(
+                TradingFloor.FIRST_ACCOUNT, TraderOptions.DEFAULT.withMaxUnanswered(ORDERS), TradingFloor.WATCHED);
+        seat.order(ORDERS, true, GTC);
+        floor.await("the orders rest", () -> seat.session.unanswered() == 0);
+        List<BookCall.Page> pages = new ArrayList<>();
+        askForBids(floor, pages);
+        floor.await("the operator knows the leader", () -> !pages.isEmpty());
+        pages.clear();
+
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.Append append
+                    && append.stream().startsWith("receipts")
+                    && append.block().count() > 0) {
+                askForBids(floor, pages);
+            }
+        });
+        Request cancelAll = TradingFloor.request(true, GTC);
+        cancelAll.action = Action.CANCEL_ALL;
+        assertThat(seat.session.send(cancelAll)).isPositive();
+        floor.await("the query is answered", () -> !pages.isEmpty());
+
+        assertThat(pages.get(0)).isEqualTo(new BookCall.Page(0, List.of(), false));
+    }
+
+    private static void askForBids(TradingFloor floor, List<BookCall.Page> pages) {
+        floor.exchange
+                .operator()
+                .call(
+                        "matching-1",
+                        true,
+                        BookCall.CODEC.encode(new BookCall.GetLevels(1, true, 0)),
+                        body -> pages.add(BookCall.Page.CODEC.decode(body)));
+    }
+}
