@@ -2,7 +2,6 @@ package io.kestrel.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
@@ -32,6 +31,9 @@ public final class AccountFeed {
     private @Nullable Position after;
 
     private @Nullable Position last;
+    /** In the block that is being sorted, it wants only the reports after this ID. */
+    private long coveredAfterId;
+
     private long lastPickedId;
     private long sentId;
     private long sentNs;
@@ -88,16 +90,23 @@ public final class AccountFeed {
         picked.clear();
     }
 
-    /** The next block for a pass of its own, if it needs one and has room. It ends if that block has been trimmed. */
-    @Nullable
-    Block nextBehind(long headId, int maxBytes) {
+    /** Ends the feed if its next report has been trimmed. */
+    void endIfTrimmed() {
         if (cursor != null && cursor.isTrimmed()) {
             close();
             reader.accept(new NodeMessage.Unavailable(
                     subscription, NodeMessage.Absence.TRIMMED, buffer.trimmedId(), buffer.lastId()));
-            return null;
         }
-        return cursor != null && hasRoom() ? cursor.next(headId, maxBytes) : null;
+    }
+
+    /** Whether it is behind, and its reader would take more. */
+    boolean needsPass() {
+        return cursor != null && hasRoom();
+    }
+
+    /** Only while it is behind. */
+    Cursor cursor() {
+        return requireNonNull(cursor);
     }
 
     void joinAt(long headId) {
@@ -106,17 +115,25 @@ public final class AccountFeed {
         }
     }
 
-    void cover(Block block) {
+    /** Takes part in the sorting of a range. */
+    void cover(Position from, Position through) {
         if (after == null) {
-            after = block.after();
-            lastPickedId = after.id();
+            after = from;
+            lastPickedId = from.id();
         }
-        last = block.last();
+        last = through;
+        coveredAfterId = from.id();
+    }
+
+    void sitOut() {
+        coveredAfterId = Long.MAX_VALUE;
     }
 
     void pick(long id, DirectBuffer messages, int offset, int length) {
-        picked.varint(id - lastPickedId).bytes(messages, offset, length);
-        lastPickedId = id;
+        if (id > coveredAfterId) {
+            picked.varint(id - lastPickedId).bytes(messages, offset, length);
+            lastPickedId = id;
+        }
     }
 
     /** Returns whether it sent anything. */

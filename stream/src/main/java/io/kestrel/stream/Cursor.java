@@ -79,6 +79,19 @@ public final class Cursor {
         return new Block(after, position, new UnsafeBuffer(messages, start, offset - start));
     }
 
+    /** Moves to the end of a block that another cursor has just read, and returns where this one stood in it. */
+    Position skipWith(Cursor other, Block block) {
+        offset = 0;
+        Position stood = walk(block, block.after(), id, Integer.MAX_VALUE);
+        id = other.id;
+        position = other.position;
+        pageAfterId = other.pageAfterId;
+        offset = other.offset;
+        current = other.current;
+        ahead = other.ahead;
+        return stood;
+    }
+
     /** Finds the page with the next message, and sets the offset and position in it. */
     private @Nullable Block locate() {
         Block block = isTrimmed() ? null : buffer.openFrom(id);

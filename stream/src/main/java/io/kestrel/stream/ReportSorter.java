@@ -4,14 +4,15 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Reader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deals a reports stream out to gateways by account. One pass serves all who are up to date, and sends are rationed, so
- * the node's work does not grow with their number. A feed that is behind has a pass of its own until it has caught up.
+ * the node's work does not grow with their number. Feeds that are behind share further passes until they have
+ * caught up: after a member's stall, every gateway comes to another at once.
  */
 public final class ReportSorter {
     private static final int BLOCK_BYTES = 128 << 10;
@@ -22,7 +23,16 @@ public final class ReportSorter {
     /** So much of the ration can be saved up, and so a quiet venue's reports never wait for it. */
     private static final long SAVED_NS = 40 * NS_PER_SEND;
 
+    /** A pass this few reports ahead of another slows down, so that the two become one. */
+    private static final long NEAR_REPORTS = 1 << 20;
+
+    private static final int SLOWED_BY = 16;
+
+    private static final Comparator<AccountFeed> FURTHEST_FIRST =
+            Comparator.comparingLong(feed -> feed.cursor().id());
+
     private final MessageBuffer buffer;
+    private final List<AccountFeed> behind = new ArrayList<>();
     private final List<AccountFeed> feeds = new ArrayList<>();
 
     /** One of the feeds that want each account. */
@@ -35,6 +45,7 @@ public final class ReportSorter {
     private final Reader report = new Reader();
     private Cursor head;
     private long nextSendNs;
+    private long catchUps;
 
     public ReportSorter(MessageBuffer buffer, long nowNs) {
         this.buffer = buffer;
@@ -62,16 +73,20 @@ public final class ReportSorter {
             feeds.forEach(AccountFeed::fallBehind);
             head = new Cursor(buffer, buffer.lastId());
         }
-        boolean more = false;
-        for (int i = feeds.size() - 1; i >= 0; i--) {
-            more |= catchUp(feeds.get(i), nowNs);
-        }
+        boolean more = catchUp(nowNs);
         if (nowNs - nextSendNs < 0) {
             return more;
         }
         Block block = head.next(Long.MAX_VALUE, BLOCK_BYTES);
         if (block != null) {
-            sort(block, null);
+            for (int i = 0; i < feeds.size(); i++) {
+                if (feeds.get(i).isBehind()) {
+                    feeds.get(i).sitOut();
+                } else {
+                    feeds.get(i).cover(block.after(), block.last());
+                }
+            }
+            sort(block);
         }
         int sends = 0;
         for (int i = 0; i < feeds.size(); i++) {
@@ -112,23 +127,52 @@ public final class ReportSorter {
         feeds.remove(feed);
     }
 
-    private boolean catchUp(AccountFeed feed, long nowNs) {
-        Block block = feed.nextBehind(head.id(), BLOCK_BYTES);
-        if (block != null) {
-            sort(block, feed);
-            feed.send(nowNs);
+    private boolean catchUp(long nowNs) {
+        for (int i = feeds.size() - 1; i >= 0; i--) {
+            feeds.get(i).endIfTrimmed();
         }
-        feed.joinAt(head.id());
-        return block != null;
-    }
-
-    /** Sorts for one feed that is behind, or else for all that are not. */
-    private void sort(Block block, @Nullable AccountFeed behind) {
+        behind.clear();
         for (int i = 0; i < feeds.size(); i++) {
-            if (takesPart(feeds.get(i), behind)) {
-                feeds.get(i).cover(block);
+            if (feeds.get(i).needsPass()) {
+                behind.add(feeds.get(i));
             }
         }
+        behind.sort(FURTHEST_FIRST);
+        long nearReports = ++catchUps % SLOWED_BY == 0 ? 0 : NEAR_REPORTS;
+        long slowedBeforeId = 0;
+        for (int next = 0; next < behind.size(); ) {
+            Cursor pass = behind.get(next).cursor();
+            Block block = pass.id() < slowedBeforeId ? null : pass.next(head.id(), BLOCK_BYTES);
+            if (block == null) {
+                next++;
+            } else {
+                next = share(block, next, nowNs);
+                slowedBeforeId = block.last().id() + nearReports;
+            }
+        }
+        for (int i = 0; i < behind.size(); i++) {
+            behind.get(i).joinAt(head.id());
+        }
+        return slowedBeforeId > 0;
+    }
+
+    /** Sorts a block for the feed that read it and for all others that stand in it. Returns the first that does not. */
+    private int share(Block block, int first, long nowNs) {
+        feeds.forEach(AccountFeed::sitOut);
+        Cursor pass = behind.get(first).cursor();
+        behind.get(first).cover(block.after(), block.last());
+        int end = first + 1;
+        for (; end < behind.size() && behind.get(end).cursor().id() < pass.id(); end++) {
+            behind.get(end).cover(behind.get(end).cursor().skipWith(pass, block), block.last());
+        }
+        sort(block);
+        for (int i = first; i < end; i++) {
+            behind.get(i).send(nowNs);
+        }
+        return end;
+    }
+
+    private void sort(Block block) {
         boolean shared = !othersByAccount.isEmpty();
         reports.wrap(block.messages());
         for (long id = block.after().id() + 1; reports.remaining() > 0; id++) {
@@ -137,19 +181,13 @@ public final class ReportSorter {
             int account = report.count();
             int length = reports.position() - start;
             AccountFeed feed = byAccount.get(account);
-            if (feed != null && takesPart(feed, behind)) {
+            if (feed != null) {
                 feed.pick(id, block.messages(), start, length);
             }
             List<AccountFeed> others = shared ? othersByAccount.get(account) : null;
             for (int i = 0; others != null && i < others.size(); i++) {
-                if (takesPart(others.get(i), behind)) {
-                    others.get(i).pick(id, block.messages(), start, length);
-                }
+                others.get(i).pick(id, block.messages(), start, length);
             }
         }
-    }
-
-    private static boolean takesPart(AccountFeed feed, @Nullable AccountFeed behind) {
-        return behind == null ? !feed.isBehind() : feed.equals(behind);
     }
 }

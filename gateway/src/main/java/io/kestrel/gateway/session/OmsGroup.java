@@ -39,8 +39,12 @@ final class OmsGroup {
         List<Member> members = config.members(name);
         this.source = new ReportSource(platform, members, nodeKey, Streams.reports(number));
         this.caller = new Caller(platform, members, nodeKey);
-        this.submitter =
-                new Submitter(platform, members, nodeKey, config.tuning().logSegmentBytes());
+        this.submitter = new Submitter(
+                platform,
+                members,
+                nodeKey,
+                config.tuning().logSegmentBytes(),
+                config.gatewayAddresses().size() / config.groups("oms"));
         this.feed = new ReportFeed(platform, this, source);
         this.catchUp = new CatchUp(platform, feed, source);
         this.leaseId = platform.random().nextLong();

@@ -30,7 +30,13 @@ final class Submitter implements GroupLink.Listener {
     private static final int RESUMES_PER_CYCLE = 32;
     private static final int MAX_TOTAL_BYTES = 128 << 20;
 
+    /** A leader pays for each packet. Past a few gateways, they space their batches so that it gets no more in all. */
+    private static final int UNSPACED_GATEWAYS = 4;
+
+    private static final long GAP_NS_PER_GATEWAY = 100_000;
+
     private final GroupLink link;
+    private final long gapNs;
     private final int batchLimitBytes;
     private final Writer batch = new Writer();
     private final Unconfirmed unconfirmed = new Unconfirmed();
@@ -39,8 +45,11 @@ final class Submitter implements GroupLink.Listener {
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
     private int backlogBytes;
+    private long sentNs;
 
-    Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes) {
+    Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes, int gateways) {
+        this.gapNs = gateways > UNSPACED_GATEWAYS ? gateways * GAP_NS_PER_GATEWAY : 0;
+        this.sentNs = platform.nanoTime() - gapNs;
         this.link = new GroupLink(platform, members, key, this);
         this.batchLimitBytes = Math.min(BATCH_BYTES, logSegmentBytes / 4);
     }
@@ -82,7 +91,8 @@ final class Submitter implements GroupLink.Listener {
         while (!turns.isEmpty() && hasRoom()) {
             turns.remove().takeTurn();
         }
-        if (batch.length() > 0) {
+        if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
+            sentNs = nowNs;
             send();
         }
         for (int i = 0; i < RESUMES_PER_CYCLE && backlogBytes < RESUME_BELOW_TOTAL_BYTES && !drained.isEmpty(); i++) {

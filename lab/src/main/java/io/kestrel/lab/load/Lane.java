@@ -50,7 +50,14 @@ final class Lane implements DutyCycle {
     /** A loop that rests between polls need not be woken by each answer. This too is added to measured waits. */
     private static final long PACE_NS = 200_000;
 
-    private static final TraderOptions OPTIONS = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24);
+    /** Connections this busy send every turn, and it is turns, not requests, that fill the network with packets. */
+    private static final long BUSY_REQUESTS_PER_MS = 3;
+
+    private static final long BUSY_PACE_NS = 1_000_000;
+
+    /** Past 40,000 accounts heartbeats slow down, or idle connections would send more packets than the requests do. */
+    private static final int ACCOUNTS_PER_HEARTBEAT_MS = 40;
+
     private static final long NS_PER_US = 1_000;
 
     private final int index;
@@ -59,6 +66,7 @@ final class Lane implements DutyCycle {
     private final Scoreboard scoreboard;
     private final EventLoop loop;
     private final TraderLoop traders;
+    private final TraderOptions options;
     private final GatewayChoice gateways;
     private final Runnable onConnected;
     private final List<Key> keys;
@@ -88,15 +96,19 @@ final class Lane implements DutyCycle {
         this.inOrder = inOrder;
         this.scoreboard = scoreboard;
         this.loop = loop;
-        loop.pace(inOrder ? 0 : PACE_NS);
         Inet4Address source =
                 (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
         loop.execute(() -> loop.dialLoopbackFrom(source));
         traders = new TraderLoop(loop);
+        int heartbeatMs =
+                Math.max(TraderOptions.DEFAULT.heartbeatMs(), cluster.config().accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
+        options = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24).withHeartbeatMs(heartbeatMs);
         this.gateways = gateways;
         keys = IntStream.of(new TapeIndex(tape).accounts())
                 .mapToObj(cluster::tradeKey)
                 .toList();
+        boolean busy = tape.rows() > BUSY_REQUESTS_PER_MS * keys.size() * Math.max(1_000, tape.lengthUs() / 1_000);
+        loop.pace(inOrder ? 0 : busy ? BUSY_PACE_NS : PACE_NS);
         wakeNs = loop.nanoTime();
     }
 
@@ -187,7 +199,7 @@ final class Lane implements DutyCycle {
         long shift = NOT_LOGGED_ON;
 
         Account(Key key) {
-            session = traders.open(gateways.of(TraderSession.accountOf(key.identity())), key, OPTIONS, this);
+            session = traders.open(gateways.of(TraderSession.accountOf(key.identity())), key, options, this);
         }
 
         @Override

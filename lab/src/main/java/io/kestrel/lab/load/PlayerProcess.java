@@ -26,7 +26,7 @@ final class PlayerProcess implements AutoCloseable {
     /** An answer, and a share of what the loops allocate. */
     private static final long YOUNG_BYTES_PER_ROW = 40;
 
-    private static final long TAPE_BYTES_PER_ROW = 52;
+    private static final long TAPE_BYTES_PER_ROW = 36;
     private static final long LEAST_HEAP_BYTES = 1L << 30;
 
     private final Path log = scratchFile(".log");

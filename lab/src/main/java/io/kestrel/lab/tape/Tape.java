@@ -10,8 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
 
-/** Requests and the times at which they are due. Rows lie flat in chunks of longs, 48 bytes each. */
+/** Requests and the times at which they are due. Rows lie flat in chunks of longs, 32 bytes each. */
 @SuppressWarnings("EnumOrdinal") // Packed and unpacked by the same program.
 public final class Tape {
     public static final int MAX_ROWS = 2_000_000_000;
@@ -27,12 +28,16 @@ public final class Tape {
 
     private static final int DUE_AND_KIND = 0;
     private static final int ACCOUNT_AND_NUMBER = 1;
-    private static final int INSTRUMENT = 2;
-    private static final int PRICE = 3;
-    private static final int QUANTITY = 4;
-    private static final int TARGET = 5;
-    private static final int ROW_LONGS = 6;
+    private static final int INSTRUMENT_AND_TARGET = 2;
+    private static final int PRICE_AND_QUANTITY = 3;
+    private static final int ROW_LONGS = 4;
 
+    /** Marks a row with a number over 32 bits. In place of its price and quantity is their index in {@link #wide}. */
+    private static final int WIDE = 1 << 6;
+
+    private static final long LOW_HALF = 0xFFFF_FFFFL;
+
+    private final LongArrayList wide = new LongArrayList();
     private long[][] chunks = new long[1][];
     private int rows;
 
@@ -47,10 +52,15 @@ public final class Tape {
         int kind = request.action.ordinal() | request.tif.ordinal() << 3 | (request.buy ? 1 << 5 : 0);
         chunk[at + DUE_AND_KIND] = dueUs << KIND_BITS | kind;
         chunk[at + ACCOUNT_AND_NUMBER] = (long) request.account << Integer.SIZE | request.number;
-        chunk[at + INSTRUMENT] = request.instrument;
-        chunk[at + PRICE] = request.price;
-        chunk[at + QUANTITY] = request.quantity;
-        chunk[at + TARGET] = request.target;
+        chunk[at + INSTRUMENT_AND_TARGET] = (long) request.instrument << Integer.SIZE | (request.target & LOW_HALF);
+        chunk[at + PRICE_AND_QUANTITY] = request.price << Integer.SIZE | request.quantity;
+        if ((request.price | request.quantity | request.target) >>> Integer.SIZE != 0) {
+            chunk[at + DUE_AND_KIND] |= WIDE;
+            chunk[at + PRICE_AND_QUANTITY] = wide.size();
+            wide.addLong(request.price);
+            wide.addLong(request.quantity);
+            wide.addLong(request.target);
+        }
     }
 
     public Request get(int row, Request into) {
@@ -63,9 +73,11 @@ public final class Tape {
         into.account = account(row);
         into.number = number(row);
         into.instrument = instrument(row);
-        into.price = chunk[at + PRICE];
-        into.quantity = chunk[at + QUANTITY];
-        into.target = chunk[at + TARGET];
+        long terms = chunk[at + PRICE_AND_QUANTITY];
+        boolean isWide = (kind & WIDE) != 0;
+        into.price = isWide ? wide.getLong((int) terms) : terms >>> Integer.SIZE;
+        into.quantity = isWide ? wide.getLong((int) terms + 1) : terms & LOW_HALF;
+        into.target = isWide ? wide.getLong((int) terms + 2) : chunk[at + INSTRUMENT_AND_TARGET] & LOW_HALF;
         return into;
     }
 
@@ -82,7 +94,7 @@ public final class Tape {
     }
 
     public int instrument(int row) {
-        return (int) field(row, INSTRUMENT);
+        return (int) (field(row, INSTRUMENT_AND_TARGET) >>> Integer.SIZE);
     }
 
     /** When the last request is due. */
@@ -105,6 +117,10 @@ public final class Tape {
             asLongs(bytes).put(chunks[row >> CHUNK_SHIFT]);
             out.write(bytes);
         }
+        out.writeInt(wide.size());
+        for (long number : wide) {
+            out.writeLong(number);
+        }
     }
 
     public static Tape receive(DataInputStream in) throws IOException {
@@ -113,6 +129,9 @@ public final class Tape {
         for (int rows = in.readInt(); tape.rows < rows; tape.rows = Math.min(rows, tape.rows + CHUNK_ROWS)) {
             in.readFully(bytes);
             asLongs(bytes).get(tape.chunkForNextRow());
+        }
+        for (int left = in.readInt(); left > 0; left--) {
+            tape.wide.addLong(in.readLong());
         }
         return tape;
     }

@@ -1,0 +1,95 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
+import io.kestrel.simulator.world.World;
+import io.kestrel.stream.Buffers;
+import io.kestrel.stream.Cursor;
+import io.kestrel.stream.MessageBuffer;
+import io.kestrel.stream.ReportSorter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The report with ID i is for account i % {@link #ACCOUNTS}, and each gateway wants one account. */
+class ReportSorterTest {
+    private static final int ACCOUNTS = 20;
+    private static final int REPORTS = 400_000;
+
+    private final World world = new World(1);
+    private final List<MessageBuffer> started = new ArrayList<>();
+
+    /** Where each block that was sorted ended. */
+    private final Set<Long> blockEnds = new HashSet<>();
+
+    @Test
+    void gatewaysThatArriveTogetherFromDifferentPlacesShareOnePass() {
+        world.addHost(
+                        "member",
+                        (platform, disk, scratchpad) ->
+                                started.add(new Buffers(platform, disk, "test", 1 << 20, 16 << 20).named("reports-1")))
+                .start();
+        world.runFor(World.SECONDS);
+        MessageBuffer buffer = started.get(0);
+        for (int id = 1; id <= REPORTS; id++) {
+            buffer.begin().varint(id % ACCOUNTS).varint(id);
+            buffer.end();
+        }
+        ReportSorter sorter = new ReportSorter(buffer, 0);
+        List<Taker> takers = new ArrayList<>();
+        for (int account = 0; account < ACCOUNTS; account++) {
+            Taker taker = new Taker(buffer, account * 7_919L);
+            takers.add(taker);
+            sorter.open(
+                    new NodeMessage.SubscribeAccounts(1, "reports-1", taker.afterId, List.of(account)), taker::take);
+        }
+        while (sorter.poll(0)) {}
+
+        for (int account = 0; account < ACCOUNTS; account++) {
+            int own = account;
+            Taker taker = takers.get(account);
+            assertThat(taker.ids)
+                    .isEqualTo(LongStream.rangeClosed(taker.afterId + 1, REPORTS)
+                            .filter(id -> id % ACCOUNTS == own)
+                            .boxed()
+                            .toList());
+            assertThat(taker.position).isEqualTo(buffer.last());
+        }
+        // The stream is 2 MB, so one pass sorts 16 blocks.
+        assertThat(blockEnds).hasSizeLessThan(20);
+    }
+
+    private final class Taker {
+        final long afterId;
+        final List<Long> ids = new ArrayList<>();
+        Position position;
+
+        Taker(MessageBuffer buffer, long afterId) {
+            this.afterId = afterId;
+            position = requireNonNull(new Cursor(buffer, afterId).position());
+        }
+
+        void take(NodeMessage message) {
+            Excerpt excerpt = ((NodeMessage.Picked) message).excerpt();
+            assertThat(excerpt.after()).isEqualTo(position);
+            position = excerpt.last();
+            blockEnds.add(position.id());
+            Reader picked = new Reader().wrap(excerpt.messages());
+            Reader report = new Reader();
+            for (long id = excerpt.after().id(); picked.remaining() > 0; ) {
+                id += picked.varint();
+                picked.nextMessage(report);
+                assertThat(List.of(report.varint(), report.varint())).containsExactly(id % ACCOUNTS, id);
+                ids.add(id);
+            }
+        }
+    }
+}
