@@ -47,3 +47,16 @@ group has acted on those entries, and only a restore makes the two agree again.
   `--save-missing`.
 - **A broker made a deleted topic again**, with one replica and a week's retention, before the repair could. The repair
   refuses such a topic, and the manual says to turn that off.
+
+## What a forced survivor cannot know
+
+Refusals and logons reach no other group, so a survivor of order management can lack them unseen, and would give their
+report numbers to other reports. A forced admission now starts a new era of terms, and each leader of it logs that first.
+
+The first design then moved every account's numbers, and the reports stream, to a new range, as a restore does. `RepairTest`
+refused it: with nothing lost at all, traders with more than 64 requests under way were sent a snapshot instead of their
+answers, and were told `too_old` for live orders. Ending the sessions, and holding requests until the snapshot, did not
+cure that. None of these was committed.
+
+What stands (8bc65ce) moves only the numbers of an account whose first logon claims more reports than the survivor had, or
+claims none. It misses one case: two programs hold cursors of one account, and the older cursor resumes first.

@@ -26,6 +26,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -179,7 +180,7 @@ class MonitoringTest {
         assertThat(Await.until(TestCluster.PATIENCE, () -> {
                     try {
                         return get(cluster, node, path, key).equals(expected);
-                    } catch (ConnectException stillStarting) {
+                    } catch (ConnectException | SSLHandshakeException stillStarting) {
                         return false;
                     }
                 }))
