@@ -30,6 +30,20 @@ A trip from the loop to a worker and back took 72 us at the median. It is probab
 virtual cores: one run on a busy machine gave 6 us. An order makes five such trips. Spinning before sleeping might save
 most of that, for a busy core for each loop and worker. It was not built.
 
+## Without channels
+
+Links first used Netty's channels and its `SslHandler`. Since 7bb3be3 they use its socket and TLS engine directly, because
+with [many connections](connections.md) each object of a channel was a cache miss. `TransportBenchmark`, on busy cores:
+
+| | Channels (516fabb) | Direct (da84dd3) |
+| --- | --- | --- |
+| Heap for each end of a link, without and with TLS | 1,545 and 3,480 bytes | 449 and 1,799 |
+| CPU seconds a GB on one link, without TLS, three runs | 0.97, 1.00, 1.21 | 1.54, 1.57, 1.43 |
+| The same with TLS, one run | 1.58 | 1.51 |
+
+Bulk without TLS became dearer. A send now takes at most 256 KiB where Netty gathered several buffers, which may be why. At
+100 MB/s the difference is 5% of a core, so we left it.
+
 ## Sharing a port
 
 `SO_REUSEPORT` is the usual way to give several loops one port. It would also let a second cluster, started by mistake on

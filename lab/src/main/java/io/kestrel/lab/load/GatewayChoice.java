@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The gateways that each account uses. A gateway reads all the reports of every group that it has a trader of, so once
+ * The gateways that each account uses. A gateway sends batches to every group that it has a trader of, so once
  * there are two for each order-management group, the groups take turns at them.
  */
 final class GatewayChoice {
