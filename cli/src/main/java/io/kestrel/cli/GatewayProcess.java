@@ -38,7 +38,9 @@ final class GatewayProcess {
                 .count();
         long spareCores = Host.local().cores() - (config.nodesBeside(node) - gateways);
         long accounts = config.accounts() / config.members(NodeConfig.GATEWAY).size();
-        long wanted = accounts <= FEW_ACCOUNTS ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
+        // A few busy traders can fill a loop, so a host of its own always gets two.
+        boolean shared = config.nodesBeside(node) > 1;
+        long wanted = accounts <= FEW_ACCOUNTS && shared ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
         return Math.max(1, Math.min(Math.min(MAX_LOOPS, wanted), (spareCores * 2 / 3 + 1) / gateways));
     }
 }
