@@ -18,6 +18,7 @@ public final class StreamRecord {
     private final Long2ObjectHashMap<DirectBuffer> messages = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Position> positions = new Long2ObjectHashMap<>();
     private long lastId;
+private long highestId;
 
     StreamRecord(String name) {
         this.name = name;
@@ -28,7 +29,10 @@ public final class StreamRecord {
         return lastId;
     }
 
-    /** Decodes the whole stream, which must have no gap. */
+    /** The highest ID that anyone has shown, also by sending only some of the messages up to it. */
+public long highestId() { return highestId; }
+
+/** Decodes the whole stream, which must have no gap. */
     public <T> List<T> decode(Function<Reader, T> decoder) {
         List<T> decoded = new ArrayList<>();
         for (long id = 1; id <= lastId; id++) {
@@ -43,7 +47,8 @@ public final class StreamRecord {
 
     /** Checks a position that some process claims, such as its tail, against all other claims for that ID. */
     public void see(String witness, Position position) {
-        Position known = positions.get(position.id());
+        highestId = Math.max(highestId, position.id());
+Position known = positions.get(position.id());
         if (known == null) {
             positions.put(position.id(), position);
         } else if (!known.equals(position)) {

@@ -163,7 +163,7 @@ public final class Exchange {
     /** Starts a query, which must see every report that had been sent to a gateway by now. */
     public void query() {
         int oms = 1 + world.random().nextInt(shape.omsGroups());
-        long sentId = wiretap.stream(Streams.reports(oms)).lastId();
+        long sentId = wiretap.stream(Streams.reports(oms)).highestId();
         operator.callOms(oms, new OmsCall.GetVenue(), OmsReply.Venue.class, venue -> {
             if (venue.lastReportId() < sentId) {
                 throw new Violation(Rule.FRESH_QUERIES, "after report " + sentId + " was sent, a query saw " + venue);
