@@ -54,11 +54,8 @@ generator itself runs 140 to 250 ms late.
 - Touching the whole heap at start-up made one run worse. It seems to have used up the pages that the machine had already
   backed, so only the first 384 MB are touched now.
 
-## Not yet tried
+## What came next
 
-- Serving gateways' reports from followers, and merging a cycle's batches into one entry. The order-management leader
-  spends about a third of its time on sockets.
-- Applying entries on a second thread, so that a finished sync never waits behind a batch.
-- Zeroing log files at creation. For its first minute a cluster zeroes new files beside its syncs, and short runs sit
-  wholly inside that minute.
-- Needless elections appear in runs that start trading seconds after `up`. The rehearsal and the compilers are suspects.
+[The five commits](commit-path.md), [the gateways](gateway.md), [order management](order-management.md),
+[the books](order-book.md) and [snapshots](snapshots.md) each have their own page. Applying entries on a second thread was
+not built: at the top rate, sockets are only about a sixth of the order-management leader's time.

@@ -18,7 +18,7 @@ public final class StreamRecord {
     private final Long2ObjectHashMap<DirectBuffer> messages = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Position> positions = new Long2ObjectHashMap<>();
     private long lastId;
-private long highestId;
+    private long highestId;
 
     StreamRecord(String name) {
         this.name = name;
@@ -30,9 +30,11 @@ private long highestId;
     }
 
     /** The highest ID that anyone has shown, also by sending only some of the messages up to it. */
-public long highestId() { return highestId; }
+    public long highestId() {
+        return highestId;
+    }
 
-/** Decodes the whole stream, which must have no gap. */
+    /** Decodes the whole stream, which must have no gap. */
     public <T> List<T> decode(Function<Reader, T> decoder) {
         List<T> decoded = new ArrayList<>();
         for (long id = 1; id <= lastId; id++) {
@@ -48,7 +50,7 @@ public long highestId() { return highestId; }
     /** Checks a position that some process claims, such as its tail, against all other claims for that ID. */
     public void see(String witness, Position position) {
         highestId = Math.max(highestId, position.id());
-Position known = positions.get(position.id());
+        Position known = positions.get(position.id());
         if (known == null) {
             positions.put(position.id(), position);
         } else if (!known.equals(position)) {
