@@ -27,6 +27,8 @@ public final class Publisher {
     /** While idle, how often to ask for the tail, which brings the consumers' progress with it. */
     private static final long PROBE_NS = 100_000_000;
 
+    private static final long NOTABLE_REFILL = 100_000;
+
     private record Sent(long lastId, int bytes) {}
 
     private final Platform platform;
@@ -136,6 +138,8 @@ public final class Publisher {
         private boolean checked;
         private boolean waiting = true;
         private long sinceNs;
+        private long fencedNs;
+        private long refillLastId;
 
         Attempt(long nowNs) {
             sinceNs = nowNs;
@@ -202,6 +206,8 @@ public final class Publisher {
                 cursor = new Cursor(buffer, tail.id());
                 fencedTail = tail;
                 publishedId = tail.id();
+                fencedNs = platform.nanoTime();
+                refillLastId = buffer.lastId();
             }
             while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastId <= tail.id()) {
                 unconfirmedBytes -= unconfirmed.removeFirst().bytes;
@@ -213,6 +219,16 @@ public final class Publisher {
                 // A receiver with another history says nothing about what has been consumed of this one.
                 publishedId = Math.max(publishedId, tail.id());
                 consumedId = Math.min(consumed, publishedId);
+                logRefill();
+            }
+        }
+
+        private void logRefill() {
+            long count = refillLastId - fencedTail.id();
+            if (count >= NOTABLE_REFILL && publishedId >= refillLastId) {
+                platform.log("refilled " + count + " of " + buffer.name() + " in " + (sinceNs - fencedNs) / 1_000_000
+                        + " ms");
+                refillLastId = 0;
             }
         }
 
