@@ -17,6 +17,7 @@ import io.kestrel.protocol.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -333,8 +334,8 @@ public final class TraderSession {
         return (int) ((step == 0 ? home : home + 1 + (home / count + step) % (count - 1)) % count);
     }
 
-    /** Accounts are dealt to load generators and groups by remainder, so a plain remainder would bunch them. */
+    /** Accounts are dealt to load generators and groups by remainder, so a remainder, or one multiplication, would bunch them. */
     private static long spread(int account) {
-        return (account * 0x9E3779B97F4A7C15L) >>> 33;
+        return new SplittableRandom(account).nextLong() >>> 33;
     }
 }
