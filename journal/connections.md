@@ -83,3 +83,14 @@ A lane that read only 16 sockets a turn timed out connections that had long been
 mended, 46% of the samples were the kernel's search for a free port, which only a generator with one address suffers. Of
 the last 6 s, the kills take 1 and the new processes' start about 1.5. The rest is 40,000 logons and 350,000 waiting
 requests on code that is not yet compiled.
+
+## Three million a second
+
+One order-management group could not take this rate at the time, so the gateways were tried in front of three, without
+followers: `bench --rate 3000000 --replicas 1 --oms-groups 3 --matching-groups 2 --gateways 4 --connections 200 --warm-up 6
+--seconds 3 --fault none`, at da84dd3, once, on 20 cores. Four loops and six lanes carried it with every answer checked.
+The machine was full, so the waits (51 ms at p50 and 132 at p99, with a lag of 43) say little about them. With `--hot` and 2,000
+connections all requests were answered and the cluster verified, but the reference check was stopped after six minutes.
+
+With 40,000 connections nearly every request is a send of its own, and a lane manages about 70,000 of those a second. Past
+that, requests wait and share sends. Nine lanes therefore keep time up to about 400,000/s in these bursts, by arithmetic.

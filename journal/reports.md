@@ -34,4 +34,4 @@ a cut between it and the gateway. Comparing the members' ends from the gateway c
 
 In 3dc328b a feed that was behind had a pass over the stream to itself. With 24 loops on separate machines, one stall of
 a follower made all of them move at once. Their passes then kept the next member late, and the cluster did not recover.
-One machine, with 8 to 12 loops, had not shown it. [Separate machines](separate-machines.md) are where such faults appear.
+One machine, with 8 to 12 loops, had not shown it. Since d163434 the feeds that are behind share a pass.

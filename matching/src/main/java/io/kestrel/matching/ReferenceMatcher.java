@@ -20,7 +20,21 @@ import java.util.TreeSet;
  * it shares no code with them.
  */
 public final class ReferenceMatcher {
-    private record OrderId(int instrument, int account, long request) {}
+    private record OrderId(int instrument, int account, long request) {
+        /** A record's own hash gives hundreds of one instrument's orders the same value. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode((((long) instrument << Integer.SIZE) + account) * 0x9E3779B97F4A7C15L + request);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof OrderId id
+                    && id.instrument == instrument
+                    && id.account == account
+                    && id.request == request;
+        }
+    }
 
     private record Side(int instrument, boolean buy) {}
 
