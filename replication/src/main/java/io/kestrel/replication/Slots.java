@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Slots {
     static final String PREFIX = "log-";
 
-    private static final int READY = 2;
+    private static final int READY = 3;
 
     /** Files are zeroed in small synced steps, so that the log's own syncs never queue behind much. */
     private static final int STEP_BYTES = 64 << 10;
@@ -92,13 +92,14 @@ final class Slots {
         }
 
         void poll(long nowNs) {
-            if (busy || (!free.isEmpty() && nowNs - nextStepNs < 0)) {
+            // With fewer files to spare, the log is outrunning the small steps.
+            boolean hurried = free.size() < READY - 1;
+            if (busy || (!hurried && nowNs - nextStepNs < 0)) {
                 return;
             }
             busy = true;
             nextStepNs = nowNs + REST_NS;
-            // With no file to spare, the log is outrunning the small steps.
-            int bytes = Math.min(free.isEmpty() ? ZEROS.capacity() : STEP_BYTES, segmentBytes - zeroedBytes);
+            int bytes = Math.min(hurried ? ZEROS.capacity() : STEP_BYTES, segmentBytes - zeroedBytes);
             zeroedBytes += bytes;
             if (bytes > 0) {
                 worker.run(() -> zero(bytes), () -> busy = false);
