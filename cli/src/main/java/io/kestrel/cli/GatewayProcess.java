@@ -26,21 +26,26 @@ final class GatewayProcess {
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
         }
-        TextPorts.open(start, loops);
+        // A few FIX sessions can fill a loop, so their loops do not depend on the number of accounts.
+        TextPorts.open(start, affordableLoops(start.config(), start.node()));
         start.serve(start.followRevocations());
     }
 
     /** Sending is most of a loop's work and grows with its traders. Each further loop is more batches for the leader. */
     private static long loopCount(ClusterConfig config, NodeConfig node) {
+        long accounts = config.accounts() / config.members(NodeConfig.GATEWAY).size();
+        // A few busy traders can fill a loop, so a host of its own always gets two.
+        boolean shared = config.nodesBeside(node) > 1;
+        long wanted = accounts <= FEW_ACCOUNTS && shared ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
+        return Math.min(wanted, affordableLoops(config, node));
+    }
+
+    private static long affordableLoops(ClusterConfig config, NodeConfig node) {
         long gateways = config.members(NodeConfig.GATEWAY).stream()
                 .filter(gateway ->
                         gateway.address().host().equals(node.address().host()))
                 .count();
         long spareCores = Host.local().cores() - (config.nodesBeside(node) - gateways);
-        long accounts = config.accounts() / config.members(NodeConfig.GATEWAY).size();
-        // A few busy traders can fill a loop, so a host of its own always gets two.
-        boolean shared = config.nodesBeside(node) > 1;
-        long wanted = accounts <= FEW_ACCOUNTS && shared ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
-        return Math.max(1, Math.min(Math.min(MAX_LOOPS, wanted), (spareCores * 2 / 3 + 1) / gateways));
+        return Math.max(1, Math.min(MAX_LOOPS, (spareCores * 2 / 3 + 1) / gateways));
     }
 }

@@ -26,7 +26,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -180,7 +179,7 @@ class MonitoringTest {
         assertThat(Await.until(TestCluster.PATIENCE, () -> {
                     try {
                         return get(cluster, node, path, key).equals(expected);
-                    } catch (ConnectException | SSLHandshakeException stillStarting) {
+                    } catch (ConnectException stillStarting) {
                         return false;
                     }
                 }))
@@ -201,6 +200,9 @@ class MonitoringTest {
         int status = request.getResponseCode();
         try (InputStream body = status == 200 ? request.getInputStream() : request.getErrorStream()) {
             return new Page(status, new String(body.readAllBytes(), StandardCharsets.UTF_8));
+        } finally {
+            // Each has its own socket factory, so none would be used again, and a node takes only so many.
+            request.disconnect();
         }
     }
 
