@@ -77,7 +77,7 @@ beside each node could save most of the 30 ms. It would be a second process a no
 
 - That the host's other tenants made runs vary threefold. In the same minutes the floor waited 0.5 s for the host's cores
   and the cluster 200 s. Confined to 16 cores the cluster waited 5 s. The wait follows how many virtual cores keep halting
-  and waking, so [fewer, busier threads](gateway.md) were the cure.
+  and waking, so [fewer, busier threads](connections.md) were the cure.
 - That the rehearsal cost seconds and caused the early elections. It takes 0.6 to 1.5 s, and is over before trading starts.
   The one early election that we traced came from a 148 ms turn, as a cold leader took its first orders.
 - That two fault scenarios which began to fail had found bugs. Each had only reached its own starting position by the luck

@@ -56,6 +56,6 @@ generator itself runs 140 to 250 ms late.
 
 ## What came next
 
-[The five commits](commit-path.md), [the gateways](gateway.md), [order management](order-management.md),
+[The five commits](commit-path.md), [connections](connections.md), [reports](reports.md), [order management](order-management.md),
 [the books](order-book.md) and [snapshots](snapshots.md) each have their own page. Applying entries on a second thread was
 not built: at the top rate, sockets are only about a sixth of the order-management leader's time.

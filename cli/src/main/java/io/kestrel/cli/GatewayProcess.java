@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
@@ -18,17 +19,18 @@ final class GatewayProcess {
 
     static void run(NodeStart start) throws IOException {
         String name = start.node().name();
+        RevokedKeys revoked = start.followRevocations();
         long loops = loopCount(start.config(), start.node());
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.pace(PACE_NS));
-            Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key()));
+            Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains));
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
         }
         // A few FIX sessions can fill a loop, so their loops do not depend on the number of accounts.
         TextPorts.open(start, affordableLoops(start.config(), start.node()));
-        start.serve(start.followRevocations());
+        start.serve(revoked);
     }
 
     /** Sending is most of a loop's work and grows with its traders. Each further loop is more batches for the leader. */

@@ -107,7 +107,9 @@ class MonitoringTest {
             for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
                 awaitPage(cluster, node, "/metrics", key, new Page(401, "the key is revoked\n"));
             }
-            assertThat(local.ok("status --key-file " + keyFile)).anyMatch(line -> line.matches("ledger-1 .*revoked"));
+            assertThat(local.ok("status --key-file " + keyFile))
+                    .anyMatch(line -> line.matches("ledger-1 .*revoked"))
+                    .anyMatch(line -> line.matches("gateway-1 .*revoked"));
 
             local.ok("stop oms-1-a");
             assertThat(get(cluster, "ledger-1", "/metrics", key).status()).isEqualTo(401);

@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /**
@@ -28,12 +30,14 @@ public final class Gateway {
     private final Platform platform;
     private final String name;
     private final Sessions sessions;
+    private final Predicate<Identity> revoked;
     private final BinaryConnection.Scratch scratch =
             new BinaryConnection.Scratch(new Reader(), new Writer(), new Request());
     private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
 
-    /** Listens on the node's address, and adds its own duty cycle. */
-    public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey) {
+    /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
+    public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey, Predicate<Identity> revoked) {
+        this.revoked = revoked;
         this.platform = platform;
         this.name = nodeName;
         this.sessions = new Sessions(platform, config, nodeKey);
@@ -83,6 +87,9 @@ public final class Gateway {
                     || link.queuedBytes() > UNREAD_STATUS_BYTES
                     || !(NodeMessage.CODEC.decode(frame) instanceof NodeMessage.GetStatus)) {
                 throw new MalformedException("a gateway gives only its status, and only to a read, admin or node key");
+            } else if (revoked.test(link.identity())) {
+                link.send(NodeMessage.CODEC.encode(NodeMessage.Rejected.REVOKED));
+                link.close();
             } else {
                 link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status())));
             }

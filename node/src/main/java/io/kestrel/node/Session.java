@@ -47,7 +47,7 @@ final class Session {
     }
 
     void closeAsRevoked() {
-        send(new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, "refused: this key is revoked"));
+        send(NodeMessage.Rejected.REVOKED);
         link.close();
     }
 

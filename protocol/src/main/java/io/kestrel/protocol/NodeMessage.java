@@ -116,6 +116,8 @@ public sealed interface NodeMessage {
     record Rejected(long call, String cause) implements NodeMessage {
         /** In place of a call's number: the key itself is refused, and the link closes. */
         public static final long WHOLE_LINK = -1;
+
+        public static final Rejected REVOKED = new Rejected(WHOLE_LINK, "refused: this key is revoked");
     }
 
     /**

@@ -68,7 +68,9 @@ public final class Exchange {
             } else {
                 Key key = Keys.of(Scope.NODE, node.name());
                 gateways.add(world.addHost(
-                        node.name(), (platform, disk, scratchpad) -> new Gateway(platform, config, node.name(), key)));
+                        node.name(),
+                        (platform, disk, scratchpad) ->
+                                new Gateway(platform, config, node.name(), key, caller -> false)));
             }
         }
         wiretap = new Wiretap(world, replicas.stream().collect(Collectors.toMap(Replica::host, Replica::group)));

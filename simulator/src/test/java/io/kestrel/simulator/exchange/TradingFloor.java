@@ -66,8 +66,8 @@ final class TradingFloor {
         ClusterConfig config = ClusterConfig.of(usual.id(), Shape.INSTRUMENTS, Shape.ACCOUNTS, tuning, nodes);
         gatewayHost = world.addHost(
                 "watched",
-                (started, disk, scratchpad) ->
-                        gateway = new Gateway(started, config, "watched", Keys.of(Scope.NODE, "watched")));
+                (started, disk, scratchpad) -> gateway =
+                        new Gateway(started, config, "watched", Keys.of(Scope.NODE, "watched"), caller -> false));
         desk = world.addHost("desk", (started, disk, scratchpad) -> {
             platform = started;
             TraderLoop sessions = new TraderLoop(started);
