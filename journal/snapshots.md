@@ -29,12 +29,53 @@ trading ran at 1.8 M requests/s. Restoring from the page cache took 1.25 s (1.06
 
 So a snapshot does not pause matching, but at this pace it halves the top rate while it lasts. We had expected less.
 
-## Followers that take turns
+## Followers that stand still in turn
 
-We did not build this one; the following is arithmetic. A follower would stop applying, write its state and catch up, and
-writes would need no check at all. At 1 GB/s it stops for at least a second with 20 million orders, and falls 300,000
-orders behind at the exchange's rate. If it must lead in that second, failover takes the second too. The leader would never
-take its own snapshot, so it would have to fetch 1 GB from a follower, or hand over leadership, before compacting its log.
+The other design (7720bc8, taken back in dc60385) saves nothing on a write. A follower stops applying, writes its state and
+catches up, while the others wait for their turn. A leader hands over first.
+
+`./kestrel bench --connections 200 --rate 300000 --resting 20000000 --warm-up 22 --seconds 36`, one run each, on 22 cores
+of a busy machine with one disk. These runs were cut short before their checks, and give the wait for an answer.
+
+| ms | p50 | p99 | p99.9 | Worst | Leader changes for snapshots |
+| --- | --- | --- | --- | --- | --- |
+| Saving lines, as first built (a1b50e7; 34 s) | 9.8 | 26 | 71 | 81 | 0 |
+| **Saving lines, old file freed in steps** (0b5b70c; two followers killed) | 7.1 | 15 | 24 | 61 | 0 |
+| Standing still in turn | 7.7 | 603 | 863 | 1,036 | 2 |
+
+The long waits come from the first second and a half. While the books were filling, the log grew too fast for a turn to be
+awaited, and two members of order management stood still together. After that, waits were mostly 11 to 20 ms, with five
+spikes of 63 to 70 ms, three of them as a turn began. A member stood still for 5 to 9 s, against 6 to 15 s of
+copying while it applies, and for that long its group had one member fewer that could lead at once.
+
+## What a real cluster showed
+
+- **Replacing the old file was the worst pause.** Every spike of 74 to 81 ms but one came as a snapshot took its name. On
+  this ext4 disk, mounted with `discard`, unlinking 384 MB held up another file's syncs for 27 ms, and cutting it down
+  4 MB at a time for 2.2 ms. `Reclaimer` does the latter. We had suspected the writing, whose worst was 2.3 ms.
+- **The first snapshot slowed a replica for half a second.** In `oms/bench`, a request then took 7 and 12 us, and the worst
+  batch 33 and 59 ms. The likely cause is that the class which saves lines was loaded only then, so the JVM threw away all
+  the code that writes state. It is now loaded at the start, and saves by a plain copy into memory touched beforehand
+  (af4593b; landed together, so not separated). That gave 0.9 to 1.6 us and 3 to 13 ms in four runs on busy cores.
+- **Members all began together**, although their thresholds are random. They now wait for each other (`Turns`), still
+  applying as they copy.
+
+With all three (e85000e, `--warm-up 24`, checked, two followers killed), the wait for a trade was 10 ms at p50, 29 at p99
+and 60 at p99.9, with one or two snapshots of 0.8 to 1.4 GB running nearly all the time and no election.
+
+## Restarts
+
+Seconds from the start of a killed follower's process, with over 20 million resting orders and 300,000 requests a second
+going on. The snapshot was in the page cache.
+
+| | Snapshot read in | Votes and stores entries | Has applied them all |
+| --- | --- | --- | --- |
+| Order management | 0.5, 0.5 | 3.1 | 4.7, 10.9 |
+| Matching | 2.0, 1.8 | 3.7 | 16.2, 10.3 |
+
+So a node counts for its group within 5 s, but **may need 10 s or more before it could lead without delay**. It must replay
+all that has come since its last snapshot began, which was over 10 million orders in the slow cases. Snapshots often enough
+to halve that would keep this disk busy without a break. Writing only the lines that changed would not, and is not built.
 
 ## Where the memory lives
 
