@@ -5,12 +5,14 @@ from collections import Counter
 from functools import cached_property
 from itertools import accumulate, zip_longest
 
+from layout import matching_group
 from matcher import Matcher
-from record import RESULTS, TRADES, Answer, Execution, Misnumbered
+from record import Answer, Execution, Misnumbered
 from trader import INSTRUMENTS, RESEND_WINDOW, UNAFFORDABLE
 
 RESUME_S = 5
 TRIM_S = 15
+NEVER = float("inf")
 
 
 class Breach(Exception):
@@ -33,6 +35,15 @@ def numbered(reports, kind=object):
     return [report for report in reports if report.number and isinstance(report.body, kind)]
 
 
+def in_fix(order, body):
+    """What a FixReport must say of a report, from its kind on."""
+    if isinstance(body, Answer):
+        accepted = body.outcome == "accepted"
+        return "accepted" if accepted else "refused", order.number, 0, 0, order.quantity * accepted, 0
+    fill = (body.lots, order.price + (-body.beat if order.buy else body.beat)) if body.kind == "fill" else (0, 0)
+    return body.kind, order.number, *fill, body.open, body.filled
+
+
 class Checks:
     def __init__(self, record):
         self.record = record
@@ -44,13 +55,16 @@ class Checks:
 
     @cached_property
     def accepted(self):
-        """(sequence, request), in the order of matching."""
+        """(sequence, request), which for each matching group is the order of matching."""
         return sorted((report.body.sequence, self.record.accounts[account].requests[number - 1])
                       for (account, number), report in self.answers.items() if report.body.outcome == "accepted")
 
     @cached_property
     def matcher(self):
-        return self._replay(self.accepted)
+        matcher = self._replay(self.accepted)
+        for stream in self.record.layout.names("trades"):
+            matcher.publish_trades(stream, [matching_group(row) for _, row in self.record.tails[stream]])
+        return matcher
 
     @cached_property
     def all_reads(self):
@@ -63,10 +77,12 @@ class Checks:
         held = 0
         for window in windows:
             for account, number in self._created_in(window):
+                if window.group not in self.record.layout.deciders(self.record.accounts[account].requests[number - 1]):
+                    continue
                 report = self.answers.get((account, number))
                 held += 1
                 require(not report or report.at > window.end
-                        or window.group == "matching-1" and report.body.outcome != "accepted",
+                        or window.group.startswith("matching") and report.body.outcome != "accepted",
                         f"{window.group} had no majority, yet a new request was answered", window, report)
         require(held, "no request was made while a majority was away")
         return f"{held:,} requests made in {len(windows)} spells without a majority; none accepted meanwhile"
@@ -81,7 +97,8 @@ class Checks:
             require(copies and expected, f"nothing of {stream} was read from the bus")
             for holder, rows in copies.items():
                 require_same(f"{stream} on {holder}", rows, expected)
-        return (f"{len(self.accepted):,} accepted requests give {len(self.matcher.rows[RESULTS]):,} results; "
+        results = sum(len(self.matcher.rows[stream]) for stream in self.record.layout.names("results"))
+        return (f"{len(self.accepted):,} accepted requests give {results:,} results; "
                 f"exactly these are on {', '.join(copies)}")
 
     def one_content_an_id(self):
@@ -95,20 +112,19 @@ class Checks:
         for read in served:
             require_same(f"{read.stream} on {read.node} from {read.first}", read.rows,
                          self.matcher.rows[read.stream][read.first - 1:read.last])
-        return (f"two tails, and {sum(len(read.rows) for read in served):,} rows in {len(served)} reads "
-                f"of {len({read.node for read in served})} nodes")
+        return (f"{len(self.record.tails)} tails, and {sum(len(read.rows) for read in served):,} rows "
+                f"in {len(served)} reads of {len({read.node for read in served})} nodes")
 
     def output_resumes(self):
         """3  Output resumes within 5 s of an election"""
         record = self.record
-        newest = list(accumulate(map(self._created, self.matcher.causes[TRADES]), max))
-        times, posted = zip(*record.ledger_progress)
+        routes = [self._route(stream, group) for stream in record.ledger_progress
+                  for group in range(1, record.layout.groups + 1)]
         waits = []
         for elected, node, term in record.elections:
-            place = bisect_left(posted, bisect_left(newest, elected) + 1)
-            resumed = times[place] if place < len(times) else float("inf")
+            resumed = max(posted[bisect_left(newest, elected)] for newest, posted in routes)
             if any(pause.start < resumed and elected < pause.end for pause in record.pauses
-                   if place < len(times) or pause.start < elected + RESUME_S):
+                   if resumed < NEVER or pause.start < elected + RESUME_S):
                 continue
             # Output needs a leader in every group, so the clock runs from the last election before it.
             if not any(elected < later < resumed for later, _, _ in record.elections):
@@ -126,11 +142,13 @@ class Checks:
             for stream, causes in self.matcher.causes.items():
                 seen = [(at, 1 + place) for place, (at, _) in enumerate(record.tails[stream])]
                 if window.group == "bus-1":  # Tails follow the producers, which go on.
-                    seen = record.ledger_progress if stream == TRADES else []
+                    seen = record.ledger_progress.get(stream, [])
                 for at, message_id in seen:
-                    require(at > window.end or self._created(causes[message_id - 1]) < window.start,
+                    cause = causes[message_id - 1]
+                    require(at > window.end or self._created(cause) < window.start
+                            or window.group not in ("bus-1", *record.layout.deciders(cause)),
                             f"{stream} {message_id} came out while its group had no majority", window)
-            roles = self._roles(window._replace(start=window.start + 0.5), window.nodes)
+            roles = self._roles(window._replace(start=window.start + record.step_down_s), window.nodes)
             require(roles and "leader" not in roles, "a leader without followers did not step down", window, roles)
         terms = Counter((node.rsplit("-", 1)[0], term) for _, node, term in record.elections)
         require(record.cut_off and max(terms.values()) == 1, "a term was won twice", terms.most_common(1))
@@ -177,8 +195,9 @@ class Checks:
                 if read.node in window.nodes and window.start < read.started and read.ended < window.end:
                     require(read.code, "a recovering node served a read", read)
                     refusals += 1
-            for trading in record.accounts.values() if window.group == "oms-1" else ():
-                require(not any(window.start < logon[0] and logon[1] < window.end for logon in trading.logons),
+            for account, trading in record.accounts.items():
+                require(window.group != f"oms-{record.layout.group_of(account)}"
+                        or not any(window.start < logon[0] and logon[1] < window.end for logon in trading.logons),
                         "a group without an admitted majority took a logon", window)
         require(refusals, "no recovering node was asked anything")
         return (f"{len(record.forgetful)} doubtful majorities elected nobody; seen recovering {sightings} times; "
@@ -194,11 +213,16 @@ class Checks:
             for request in trading.requests:
                 answer = self.answers[account, request.number].body
                 require(answer.outcome in self._outcomes(request), "a wrong answer", request, answer)
-            order = [request.number for _, request in self.accepted if request.account == account]
-            require_same(f"order of matching for account {account}", order, sorted(order))
+                group = self.record.layout.group_of(request.instrument) if answer.outcome == "accepted" else 0
+                require(answer.group == group, "an answer names the wrong matching group", request, answer)
+            order = [(self.record.layout.group_of(request.instrument), request.number)
+                     for _, request in self.accepted if request.account == account]
+            require_same(f"order of matching for account {account}", sorted(order, key=lambda entry: entry[0]),
+                         sorted(order))
             for _, _, last_request, answered in trading.logons:
                 require(last_request >= answered, f"a logon of account {account} forgot request {answered}")
-        require(len({sequence for sequence, _ in self.accepted}) == len(self.accepted), "a sequence was given twice")
+        places = {(self.record.layout.group_of(request.instrument), sequence) for sequence, request in self.accepted}
+        require(len(places) == len(self.accepted), "a sequence was given twice")
         return f"{len(self.answers):,} requests, {len(self.answers) - len(self.accepted):,} of them refused"
 
     def same_answer_on_resend(self):
@@ -228,22 +252,36 @@ class Checks:
 
     def reports_once(self):
         """7  Each report arrives once and in order, across reconnects"""
-        total = 0
+        totals = Counter()
         for account, trading in self.record.accounts.items():
             reports = numbered(trading.reports)
-            total += len(reports)
+            totals[trading.protocol] += len(reports)
             require_same(f"report numbers of account {account}", [report[1:3] for report in reports],
                          [(account, number + 1) for number in range(len(reports))])
             executions = numbered(reports, Execution)
-            require_same(f"executions of account {account}", [report.body for report in executions],
-                         self.matcher.executions[account])
+            for group in range(1, self.record.layout.groups + 1):
+                require_same(f"executions of account {account} in matching-{group}",
+                             [report.body for report in executions
+                              if self.record.layout.group_of(report.body.instrument) == group],
+                             self.matcher.executions[account, group])
             for report in executions:
                 require(self.answers[account, max(report.body.request, report.body.cause)].number < report.number,
                         "an execution came before its answer", report)
             require_same(f"reports of account {account}, read again", [report[1:] for report in trading.replayed],
                          [report[1:] for report in reports])
         logons = sum(len(trading.logons) for trading in self.record.accounts.values())
-        return f"{total:,} reports over {logons} logons, and the same again from report 1"
+        return (", ".join(f"{count:,} {protocol}" for protocol, count in totals.items())
+                + f" reports over {logons} logons, and the same again in binary from report 1")
+
+    def fix_reports_once(self):
+        """7  A FIX session gets each report once and in order, across gateways"""
+        sessions = [trading for trading in self.record.accounts.values() if trading.protocol == "fix"]
+        for trading in sessions:
+            require_same("ExecutionReports", [report[2:] for report in trading.fix],
+                         [in_fix(trading.requests[report.body.request - 1], report.body) for report in trading.reports])
+        ids = Counter(report.exec_id for trading in sessions for report in trading.fix)
+        require(ids and max(ids.values()) == 1, "an ExecID was used twice", ids.most_common(1))
+        return f"{len(ids):,} ExecutionReports in {len(sessions)} sessions"
 
     def logon_fences(self):
         """7  A new logon fences the older connection"""
@@ -255,20 +293,27 @@ class Checks:
 
     def trades_posted_once(self):
         """7  Each fill is one trade, posted once in the ledger"""
-        require_same("the ledger", [",".join(map(str, row)) for row in self.record.ledger], self.matcher.rows[TRADES])
-        posted = [highest for _, highest in self.record.ledger_progress]
-        require_same("the ledger's progress", posted, sorted(posted))
-        return f"{len(self.record.ledger):,} fills, trades and rows"
+        for stream, rows in self.record.ledger.items():
+            require_same(f"{stream} in the ledger", rows, self.matcher.rows[stream])
+            posted = [highest for _, highest in self.record.ledger_progress[stream]]
+            require_same(f"the ledger's progress in {stream}", posted, sorted(posted))
+        return f"{sum(map(len, self.record.ledger.values())):,} fills, trades and rows"
 
     def funds_exact(self):
         """7  Funds are frozen exactly while an order needs them"""
-        require(not self.matcher.unfunded, "an order was accepted without funds", *self.matcher.unfunded[:3])
         for point in self.record.checkpoints:
             matcher = self._replay(entry for entry in self.accepted
                                    if entry[1].number <= point.numbers[entry[1].account])
-            require_same("balances", point.balances, matcher.balances())
+            require_same("balances", sorted(point.balances), sorted(matcher.balances()))
         return (f"{len(self.record.deposits)} holdings at {len(self.record.checkpoints)} checkpoints, "
-                f"with {sum(map(len, self.matcher.resting.values()))} orders open at the last; none ever overdrawn")
+                f"with {sum(map(len, self.matcher.resting.values()))} orders open at the last")
+
+    def nobody_overdraws(self):
+        """7  No order is accepted without funds"""
+        for account in self.record.accounts:
+            self._require_funded(account)
+        refusals = sum(report.body.outcome == "insufficient_funds" for report in self.answers.values())
+        return f"{refusals:,} orders refused, and no account's reports add up to less than nothing"
 
     def verify_agrees(self):
         """-  kestrel verify agrees"""
@@ -276,10 +321,36 @@ class Checks:
         return "exit 0"
 
     def _replay(self, accepted):
-        matcher = Matcher(self.record.deposits)
+        matcher = Matcher(self.record.deposits, self.record.layout)
         for sequence, request in accepted:
             matcher.apply(sequence, request)
         return matcher
+
+    def _route(self, stream, group):
+        """For each of a matching group's trades in a stream: when the newest order so far was made, and its posting."""
+        times, highest = zip(*self.record.ledger_progress[stream], (NEVER, NEVER))
+        places = [place for place, row in enumerate(self.matcher.rows[stream]) if matching_group(row) == group]
+        return (list(accumulate((self._created(self.matcher.causes[stream][place]) for place in places), max)),
+                [times[bisect_left(highest, place + 1)] for place in places] + [NEVER])
+
+    def _require_funded(self, account):
+        """An order's funds were frozen before it was accepted, so only earlier reports can have paid for it."""
+        trading = self.record.accounts[account]
+        available = Counter({asset: amount for (owner, asset), amount in self.record.deposits.items()
+                             if owner == account})
+        for body in (report.body for report in numbered(trading.reports)):
+            request = trading.requests[body.request - 1]
+            if request.action not in ("new", "replace"):
+                continue
+            asset, each = (0, request.price) if request.buy else (request.instrument, 1)
+            if isinstance(body, Answer):
+                available[asset] -= each * request.quantity * (body.outcome == "accepted")
+                require(available[asset] >= 0, "an order was accepted without funds", request)
+            elif body.kind == "fill":
+                available[0] += body.lots * (body.beat if request.buy else request.price + body.beat)
+                available[request.instrument] += body.lots * request.buy
+            else:
+                available[asset] += each * (request.quantity if body.kind == "missed" else body.lots)
 
     def _outcomes(self, request):
         if request.instrument > INSTRUMENTS:
@@ -288,7 +359,7 @@ class Checks:
             return {"accepted"}
         if not request.price or not request.quantity:
             return {"invalid_quantity" if request.price else "invalid_price"}
-        if request.quantity == UNAFFORDABLE:
+        if request.quantity == UNAFFORDABLE or request.buy and request.price * request.quantity >= 2**63:
             return {"insufficient_funds"}
         return {"accepted", "insufficient_funds"} if request.account in self.record.poor else {"accepted"}
 
@@ -307,5 +378,5 @@ class Checks:
 
 ALL = (Checks.majority_first, Checks.results_reach_the_bus, Checks.one_content_an_id, Checks.output_resumes,
        Checks.cut_off_cannot_publish, Checks.whole_ranges, Checks.trim_follows_consumers, Checks.recovering_is_silent,
-       Checks.one_answer, Checks.same_answer_on_resend, Checks.reports_once, Checks.logon_fences,
-       Checks.trades_posted_once, Checks.funds_exact, Checks.verify_agrees)
+       Checks.one_answer, Checks.same_answer_on_resend, Checks.reports_once, Checks.fix_reports_once,
+       Checks.logon_fences, Checks.trades_posted_once, Checks.funds_exact, Checks.nobody_overdraws, Checks.verify_agrees)

@@ -16,6 +16,7 @@ from pathlib import Path
 from record import Read
 
 KESTREL = Path(__file__).resolve().parent.parent / "kestrel"
+HOST = "127.0.0.1"
 # Small enough that two minutes bring snapshots, new segments, reads from disk and, also with Kafka, a trim.
 TUNING = {"log_segment_bytes": 1 << 21, "snapshot_every_bytes": 1 << 19, "stream_segment_bytes": 1 << 16,
           "ring_bytes": 1 << 18, "trim_margin_ms": 5000}
@@ -51,7 +52,8 @@ def thread_states(pid):
 class Cluster:
     def __init__(self, folder):
         self.folder = folder
-        self.id = None
+        self.id = self.authority = self.election_timeout_s = None
+        self.gateways = {}  # Addresses, by the name of the port.
         self.nodes = {}  # By name, as `status` last showed them with a pid.
         self.frozen = set()
 
@@ -68,16 +70,22 @@ class Cluster:
         return done.stdout
 
     def create(self, *options):
-        self.run("create", "--hosts", "127.0.0.1", *options)
+        self.run("create", "--hosts", HOST, *options)
         file = self.folder / "cluster.toml"
         text = file.read_text()
         self.id = re.search(r'^id = "(.+)"', text, re.M)[1]
+        self.election_timeout_s = int(re.search(r"^election_timeout_ms = (\d+)", text, re.M)[1]) / 1000
         for key, value in TUNING.items():
             text = re.sub(rf"^{key} = .*", f"{key} = {value}", text, flags=re.M)
         file.write_text(text)
         self.run("format")
         self.run("up")
         self.status()
+        if "--tls" in options:
+            self.authority = self.folder / "secrets" / "authority.pem"
+        ports = {"port": [self.nodes[name]["address"].rpartition(":")[2] for name in self.members("gateway")],
+                 **{key: re.findall(rf"^{key} = (\d+)", text, re.M) for key in ("websocket_port", "fix_port")}}
+        self.gateways = {name: [(HOST, int(port)) for port in numbers] for name, numbers in ports.items()}
 
     def destroy(self):
         self.thaw(list(self.frozen))
@@ -95,10 +103,6 @@ class Cluster:
 
     def groups(self):
         return sorted({node["group"] for node in self.nodes.values()} - {"gateway", "ledger"})
-
-    def gateways(self):
-        addresses = (self.nodes[name]["address"].rsplit(":", 1) for name in self.members("gateway"))
-        return [(host, int(port)) for host, port in addresses]
 
     def sync(self, node, stream, first, last):
         started = time.time()

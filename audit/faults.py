@@ -7,12 +7,17 @@ import time
 from functools import partial
 
 from cluster import Stuck, in_parallel, wait_for
-from record import RESULTS, TRADES, Window
+from layout import matching_group, output
+from record import Request, Window
+from trader import SWEPT
+
+# Several times what a node matches or settles in one turn.
+SWEPT_ORDERS = 20_000
 
 
 class Faults:
-    def __init__(self, cluster, observers, record, seed):
-        self.cluster, self.observers, self.record = cluster, observers, record
+    def __init__(self, cluster, observers, traders, record, seed):
+        self.cluster, self.observers, self.traders, self.record = cluster, observers, traders, record
         self.random = random.Random(f"{seed}/faults")
         self.leaders = {}
 
@@ -29,6 +34,9 @@ class Faults:
             partial(self.old_disk, dealt[1]),
             partial(self.rollback, "matching-1"),
             partial(self.rollback, self.random.choice(others)),
+            *(partial(self.lose_followers, group) for group in self.record.layout.names("oms")),
+            partial(self.sweep, "matching"),
+            partial(self.sweep, "oms"),
             self.lose_gateways,
             self.kill_ledger,
             partial(self.power_cut, dealt[2]),
@@ -68,7 +76,7 @@ class Faults:
         followers = self._followers(group)
         self.cluster.freeze(followers)
         start = time.time()
-        time.sleep(0.5)
+        time.sleep(self.record.step_down_s)
         self.observers.await_status("a status", lambda status: True)
         self.record.cut_off.append(Window(start, time.time(), group, (self.leaders[group],)))
         self.cluster.thaw(followers)
@@ -99,6 +107,37 @@ class Faults:
         self.cluster.thaw(sleepers)
         self._watch_forgetful(start, group, [forgetful])
         self.cluster.start(absent)
+
+    def lose_followers(self, group):
+        """Gateways read their reports from followers, so each of these makes some of them move."""
+        self._announce(f"in {group}: freeze each follower, then restart one on an old copy, while all traders log on")
+        followers = self._followers(group)
+        copy = self.cluster.copy_disk(followers[0])
+        for name in followers:
+            self.cluster.freeze([name])
+            self._hang_up()
+            time.sleep(self.random.uniform(0.05, 0.7))
+            self.cluster.thaw([name])
+            self._hang_up()
+            self._await_trades()
+        self._hang_up()
+        self._restart_on(followers[0], copy)
+        self._hang_up()
+
+    def sweep(self, kind):
+        maker, taker = self.traders[:2]
+        group = f"{kind}-{self.record.layout.group_of(SWEPT if kind == 'matching' else maker.account)}"
+        self._announce(f"sweep {SWEPT_ORDERS:,} orders, and kill -9 the leader of {group} as it does so")
+        goal = len(maker.record.requests) + SWEPT_ORDERS
+        maker.orders.extend([Request(maker.account, 0, "new", SWEPT, price=1 + self.random.getrandbits(34), quantity=1)
+                             for _ in range(SWEPT_ORDERS)])
+        wait_for("the orders to rest", lambda: len(maker.answered) >= goal)
+        taker.orders.append(Request(taker.account, 0, "new", SWEPT, True, "fok", 2**34, SWEPT_ORDERS * 3 // 4))
+        time.sleep(self.random.uniform(0.01, 0.04))
+        self.cluster.kill([self.leaders[group]])
+        maker.orders.append(Request(maker.account, 0, "cancel_all", SWEPT))
+        self._await_trades()
+        self.cluster.start([self.leaders[group]])
 
     def lose_gateways(self):
         first, second = self.random.sample(self.cluster.members("gateway"), 2)
@@ -157,7 +196,7 @@ class Faults:
         """Gives nodes that must wait the chance to lead or answer."""
         self.observers.await_status(f"{names} to start", lambda status: all(
             node["role"] not in ("down", "unreachable") for node in status["nodes"] if node["name"] in names))
-        stream = TRADES if group == "oms-1" else RESULTS
+        stream = output(group)
         first = self.record.read_through(stream) + 1
         self.record.reads += in_parallel(lambda name: self.cluster.sync(name, stream, first, first), names)
         time.sleep(0.5)
@@ -168,6 +207,10 @@ class Faults:
         self.cluster.replace_disk(name, copy)
         self.cluster.start([name])
 
+    def _hang_up(self):
+        for trader in self.traders:
+            trader.hang_up = 0
+
     def _followers(self, group):
         followers = [name for name in self.cluster.members(group) if name != self.leaders[group]]
         self.random.shuffle(followers)
@@ -176,8 +219,11 @@ class Faults:
     def _await_trades(self):
         """Waits until trades that did not exist yet are in the ledger, so every group has committed something new."""
         time.sleep(0.2)
-        goal = len(self.record.tails[TRADES]) + 50
-        wait_for("new trades to reach the ledger", lambda: self.observers.posted() >= goal)
+        tails, layout = self.record.tails, self.record.layout
+        goals = {stream: len(tails[stream]) + 50 for stream in layout.names("trades")}
+        wait_for("new trades to reach the ledger", lambda: all(
+            len({matching_group(row) for _, row in tails[stream][goal - 1:self.observers.posted(stream)]})
+            == layout.groups for stream, goal in goals.items()))
 
     def _announce(self, description):
         self.record.faults.append((time.time(), description))

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 from cluster import wait_for
-from record import RESULTS, TRADES
+from layout import producer
 
 
 class Observers:
@@ -19,7 +19,8 @@ class Observers:
         self.tails, self.threads = [], []
 
     def start(self):
-        for stream in (RESULTS, TRADES):
+        self.record.ledger_progress = {stream: [] for stream in self.record.layout.names("trades")}
+        for stream in self.record.layout.streams():
             self.record.tails[stream] = []
             tail = subprocess.Popen(self.cluster.command("tail", "--stream", stream, "--from", 1), text=True,
                                     stdout=subprocess.PIPE, stderr=subprocess.PIPE)
@@ -46,11 +47,12 @@ class Observers:
 
         return wait_for(what, latest)
 
-    def posted(self):
-        return self.record.ledger_progress[-1][1] if self.record.ledger_progress else 0
+    def posted(self, stream):
+        progress = self.record.ledger_progress[stream]
+        return progress[-1][1] if progress else 0
 
     def holders(self, stream):
-        return self.cluster.members("matching-1" if stream == RESULTS else "oms-1") + self.cluster.members("bus-1")
+        return self.cluster.members(producer(stream)) + self.cluster.members("bus-1")
 
     def _spawn(self, target, *arguments):
         self.threads.append(threading.Thread(target=target, args=arguments, daemon=True))
@@ -73,7 +75,7 @@ class Observers:
         self.record.statuses.append((started, time.time(), status))
 
     def _read_somewhere(self):
-        stream = self.random.choice((RESULTS, TRADES))
+        stream = self.random.choice(self.record.layout.streams())
         end = len(self.record.tails[stream])
         first = self.random.choice((self.random.randint(1, end + 1), max(1, end - 300)))
         node = self.random.choice([name for name in self.holders(stream) if name not in self.cluster.frozen] or [None])
@@ -82,6 +84,7 @@ class Observers:
 
     def _ask_ledger(self):
         with suppress(sqlite3.Error):  # The ledger has not made its tables yet, or has just been killed.
-            highest = self.cluster.query_ledger("SELECT max(id) FROM trades WHERE oms_group = 1")[0][0] or 0
-            if highest != self.posted():
-                self.record.ledger_progress.append((time.time(), highest))
+            for group, (stream, progress) in enumerate(self.record.ledger_progress.items(), 1):
+                highest = self.cluster.query_ledger(f"SELECT max(id) FROM trades WHERE oms_group = {group}")[0][0] or 0
+                if highest != self.posted(stream):
+                    progress.append((time.time(), highest))

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-RESULTS, TRADES = "results-1", "trades-1"
+from layout import Layout
 
 
 class Request(NamedTuple):
@@ -53,6 +53,17 @@ class Report(NamedTuple):
     body: Answer | Execution | Misnumbered
 
 
+class FixReport(NamedTuple):
+    at: float
+    exec_id: str
+    kind: str
+    request: int
+    lots: int
+    price: int
+    open: int
+    filled: int
+
+
 class Read(NamedTuple):
     """One run of `kestrel sync`."""
     started: float
@@ -91,9 +102,11 @@ class Trim(NamedTuple):
 @dataclass
 class Trading:
     """One account's side of the record."""
+    protocol: str
     requests: list = field(default_factory=list)
     created: list = field(default_factory=list)  # When each request came to exist; it was sent no earlier.
     reports: list = field(default_factory=list)
+    fix: list = field(default_factory=list)  # The ExecutionReports that FIX's session layer passed on.
     repeats: set = field(default_factory=set)  # (number, "same" | "altered" | "ahead")
     logons: list = field(default_factory=list)  # (dialled, logged on, last request, highest answered before)
     errors: list = field(default_factory=list)
@@ -104,6 +117,8 @@ class Trading:
 
 @dataclass
 class Record:
+    layout: Layout
+    step_down_s: float = 0  # How long a leader without a majority may go on.
     accounts: dict = field(default_factory=dict)
     deposits: dict = field(default_factory=dict)  # By (account, asset).
     poor: tuple = ()  # Accounts that may run out of funds.
@@ -114,8 +129,8 @@ class Record:
     reads: list = field(default_factory=list)
     checkpoints: list = field(default_factory=list)
     trims: list = field(default_factory=list)
-    ledger_progress: list = field(default_factory=list)  # (time, highest trade ID)
-    ledger: list = field(default_factory=list)
+    ledger_progress: dict = field(default_factory=dict)  # By trades stream: (time, highest ID).
+    ledger: dict = field(default_factory=dict)  # By trades stream: its rows.
     elections: list = field(default_factory=list)  # (time, node, term)
     faults: list = field(default_factory=list)  # (time, description)
     pauses: list = field(default_factory=list)  # No trader, ledger or Kafka, so no output to time.

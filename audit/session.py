@@ -5,12 +5,15 @@ import time
 import topics
 from cluster import Cluster, in_parallel, wait_for
 from faults import Faults
+from fix import FixTrader
 from observers import Observers
-from record import RESULTS, TRADES, Checkpoint, Trim, Window
+from record import Checkpoint, Trim, Window
 from trader import INSTRUMENTS, Trader
 
 ACCOUNTS = range(1, 9)
-STREAMS = (RESULTS, TRADES)
+WEBSOCKET_ACCOUNTS, FIX_ACCOUNTS = (3, 4), (5, 6)
+# In election timeouts, which a new cluster fits to its machine.
+STEP_DOWN_TIMEOUTS = 5
 
 
 class Session:
@@ -18,8 +21,9 @@ class Session:
         self.record, self.options = record, options
         self.cluster = Cluster(folder)
         self.observers = Observers(self.cluster, record, options.seed)
-        self.faults = Faults(self.cluster, self.observers, record, options.seed)
         self.traders = []
+        self.faults = Faults(self.cluster, self.observers, self.traders, record, options.seed)
+        self.streams = record.layout.streams()
 
     def run(self):
         try:
@@ -43,19 +47,27 @@ class Session:
         options, record = self.options, self.record
         self.cluster.create("--port", options.port, "--replicas", options.replicas, "--gateways", 2,
                             "--instruments", INSTRUMENTS, "--accounts", len(ACCOUNTS),
+                            "--oms-groups", options.groups, "--matching-groups", options.groups,
+                            *(("--tls",) if options.tls else ()),
                             *(("--kafka", options.kafka) if options.kafka else ()))
+        record.step_down_s = STEP_DOWN_TIMEOUTS * self.cluster.election_timeout_s
         record.poor = (ACCOUNTS[-1],)
-        record.deposits = {(account, asset): (100 if account in record.poor else 10**9) * (1 if asset else 1000)
+        record.deposits = {(account, asset): (100 if account in record.poor else 10**14) * (1 if asset else 1000)
                            for account in ACCOUNTS for asset in range(INSTRUMENTS + 1)}
         self._deposit(record.deposits)
         self._consumer("register-consumer")
-        self.traders = in_parallel(lambda account: Trader(
-            account, self.cluster.run("key", "trade", account).strip(), self.cluster.gateways(),
-            options.rate / len(ACCOUNTS), options.seed), ACCOUNTS)
+        self.traders += in_parallel(self._trader, ACCOUNTS)
         self.observers.start()
         for trader in self.traders:
             record.accounts[trader.account] = trader.record
             trader.start()
+
+    def _trader(self, account):
+        key, rate = self.cluster.run("key", "trade", account).strip(), self.options.rate / len(ACCOUNTS)
+        if account in FIX_ACCOUNTS:
+            return FixTrader(account, key, self.cluster, rate, self.options.seed)
+        protocol = "websocket" if account in WEBSOCKET_ACCOUNTS else "binary"
+        return Trader(account, key, protocol, self.cluster, rate, self.options.seed)
 
     def _deposit(self, holdings):
         in_parallel(lambda holding: self.cluster.run(
@@ -63,7 +75,7 @@ class Session:
             "--id", f"audit-{holding[0]}-{holding[1]}"), holdings)
 
     def _consumer(self, verb):
-        in_parallel(lambda stream: self.cluster.run(verb, "--stream", stream, "audit"), STREAMS)
+        in_parallel(lambda stream: self.cluster.run(verb, "--stream", stream, "audit"), self.streams)
 
     def _trade_through(self, faults, paused_since):
         self.record.pauses.append(Window(paused_since, time.time(), "traders"))
@@ -81,12 +93,12 @@ class Session:
         wait_for("every request to be answered", lambda: not any(trader.unanswered() for trader in self.traders))
 
         def drained(status):
-            streams = {stream["name"]: stream for stream in status["streams"]}
+            streams, layout = {stream["name"]: stream for stream in status["streams"]}, self.record.layout
             return (all(name in streams and streams[name]["published_id"] == streams[name]["last_id"]
-                        == len(self.record.tails[name]) for name in STREAMS)
-                    and streams[TRADES]["last_id"] == self.observers.posted()
-                    and any(consumer == {"name": "oms-1", "committed_id": streams[RESULTS]["last_id"]}
-                            for consumer in streams[RESULTS]["consumers"]))
+                        == len(self.record.tails[name]) for name in self.streams)
+                    and all(streams[name]["last_id"] == self.observers.posted(name) for name in layout.names("trades"))
+                    and all({"name": group, "committed_id": streams[name]["last_id"]} in streams[name]["consumers"]
+                            for name in layout.names("results") for group in layout.names("oms")))
 
         self.observers.await_status("the streams, their tails and the ledger to drain", drained)
         reads = self._read_everywhere(
@@ -99,14 +111,15 @@ class Session:
         self._consumer("retire-consumer")
         retired = time.time()
         self.observers.await_status("the trim to follow the consumers", lambda status: all(
-            stream["trimmed_id"] == stream["last_id"] for stream in status["streams"] if stream["name"] in STREAMS))
+            stream["trimmed_id"] == stream["last_id"]
+            for stream in status["streams"] if stream["name"] in self.streams))
         seen = time.time()
         self._consumer("register-consumer")
         self.record.trims.append(Trim(retired, seen, []))
 
     def _read_everywhere(self, ranges):
         return in_parallel(lambda read: self.cluster.sync(*read), [
-            (node, stream, *bounds) for stream in STREAMS for bounds in ranges(stream)
+            (node, stream, *bounds) for stream in self.streams for bounds in ranges(stream)
             for node in self.observers.holders(stream)])
 
     def _close_out(self):
@@ -114,13 +127,16 @@ class Session:
         trimmed = {read.stream: read.last for read in record.checkpoints[0].reads}
         record.trims[0].reads.extend(self._read_everywhere(lambda stream: [(trimmed[stream], trimmed[stream] + 100)]))
         self._stop_traders()
-        in_parallel(Trader.close_out, self.traders)
-        record.ledger = self.cluster.query_ledger(
-            "SELECT id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity"
-            " FROM trades ORDER BY oms_group, id")
+        for trader in self.traders:  # Together they would keep each other from sending heartbeats.
+            trader.close_out()
+        for group, stream in enumerate(record.layout.names("trades"), 1):
+            record.ledger[stream] = [",".join(map(str, row)) for row in self.cluster.query_ledger(
+                "SELECT id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity"
+                f" FROM trades WHERE oms_group = {group} ORDER BY id")]
         record.elections = self.cluster.elections()
         if self.options.kafka:
-            record.kafka = {stream: topics.read(self.options.kafka, self.cluster.id, stream) for stream in STREAMS}
+            record.kafka = {stream: topics.read(self.options.kafka, self.cluster.id, stream)
+                            for stream in self.streams}
         verify = self.cluster.attempt("verify")
         record.verify = verify.returncode, verify.stdout + verify.stderr
 

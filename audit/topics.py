@@ -5,7 +5,6 @@ import socket
 import struct
 
 from cluster import Stuck
-from record import TRADES
 from wire import decode, number_at
 
 FETCH, METADATA, VERSION = 1, 3, 4
@@ -92,8 +91,9 @@ def _values(data, position, count):
 def _row(stream, value):
     _, previous, _, message_id, _, length = struct.unpack_from(">BqIqIB", value)
     fields = decode(value[26:26 + length])
-    if stream != TRADES:
-        kind, sequence, *rest = fields
+    if stream.startswith("results"):
+        kind, addressees = fields[0] & 7, {0: 0, 8: 2, 24: 5}[fields[0] & 24]
+        sequence, *rest = fields[1 + addressees:]
         padding = {1: ["", "", ""], 2: ["", "", ""], 3: ["", "", "", ""]}.get(kind, [])
         fields = [sequence, ("fill", "cancelled", "reduced", "missed", "fill")[kind], *rest[:3], *padding, *rest[3:]]
     return ",".join(map(str, (message_id, previous, *fields)))

@@ -3,22 +3,33 @@
 import random
 import threading
 import time
+from collections import deque
 
+import websocket
 import wire
+from links import Closed
 from record import Answer, Report, Request, Trading
 
-INSTRUMENTS = 2
+INSTRUMENTS = 3
+SWEPT = 3  # Only sweeps use this instrument.
 RESEND_WINDOW = 64
 UNAFFORDABLE = 10**15
 MAX_UNANSWERED = 2000
+PROTOCOLS = {"binary": wire.Connection, "websocket": websocket.Connection}
+INVALID = ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": INSTRUMENTS + 1})
+EXTREME = ({"buy": False, "price": 2**63 - 1}, {"buy": False, "price": 2**63 - 2, "quantity": 2**33},
+           {"buy": False, "price": 2**32 + 1000}, {"buy": False, "price": 1}, {"buy": True, "price": 2**40},
+           {"buy": True, "price": 1, "quantity": 2**33}, {"buy": True, "price": 2**62, "quantity": 4})
 
 
 class Trader(threading.Thread):
-    def __init__(self, account, key, gateways, rate, seed):
+    def __init__(self, account, key, protocol, cluster, rate, seed):
         super().__init__(daemon=True)
-        self.account, self.key, self.gateways, self.rate = account, key, gateways, rate
+        self.account, self.key, self.cluster, self.rate = account, key, cluster, rate
         self.random = random.Random(f"{seed}/{account}")
-        self.record = Trading()
+        self.record = Trading(protocol)
+        self.orders = deque()  # Requests that the audit wants sent next, still without their numbers.
+        self.hang_up = 0
         self.trading = self.stopping = False
         self.client, self.attempt = self.random.getrandbits(40), 0
         self.last_report = self.stream_id = 0
@@ -31,9 +42,8 @@ class Trader(threading.Thread):
     def run(self):
         while not self.stopping:
             try:
-                self._connect()
-                self._trade()
-            except wire.Closed as closed:
+                self._converse()
+            except Closed as closed:
                 if closed.cause not in ("unavailable", "slow_reader", "silent"):
                     self.record.errors.append(f"closed as {closed}")
                     return
@@ -49,7 +59,7 @@ class Trader(threading.Thread):
         self._repeat(self.record.requests[-RESEND_WINDOW:], "same")
         self.record.last_resends = self._collect(self.connection, RESEND_WINDOW, numbered=False)
 
-        successor = wire.Connection(self.random.choice(self.gateways), self.key)
+        successor = self._dial("binary")
         successor.log_on(self.client ^ 1, 1, True, 0, 0)
         self.connection.send_requests([Request(self.account, len(self.record.requests) + 1, "cancel_all", 1)])
         cause = "nothing"
@@ -62,14 +72,18 @@ class Trader(threading.Thread):
         successor.close()
         self.connection.close()
 
-        witness = wire.Connection(self.random.choice(self.gateways), self.key)
+        witness = self._dial("binary")
         self.record.ousted = cause, witness.log_on(self.client ^ 1, 2, False, self.last_report, 0)[0]
         witness.close()
+
+    def _dial(self, protocol):
+        kind = PROTOCOLS[protocol]
+        return kind(self.random.choice(self.cluster.gateways[kind.PORT]), self.cluster.authority, self.key)
 
     def _connect(self):
         dialled = time.time()
         self.attempt += 1
-        self.connection = wire.Connection(self.random.choice(self.gateways), self.key)
+        self.connection = self._dial(self.record.protocol)
         last_request, self.stream_id = self.connection.log_on(
             self.client, self.attempt, not self.record.logons, self.last_report, self.stream_id)
         self.record.logons.append((dialled, time.time(), last_request, self.highest_answered))
@@ -77,10 +91,12 @@ class Trader(threading.Thread):
             self._repeat(self.record.requests[max(0, last_request - 20):last_request], "same")
         self.connection.send_requests(self.record.requests[last_request:])
 
-    def _trade(self):
+    def _converse(self):
+        self._connect()
         due = time.time()
-        hang_up = due + self.random.uniform(3, 30)
-        while not self.stopping and time.time() < hang_up:
+        self.hang_up = due + self.random.uniform(3, 30)
+        while not self.stopping and time.time() < self.hang_up:
+            self.connection.send_requests([self._number(self.orders.popleft()) for _ in range(len(self.orders))])
             if not self.trading or self.unanswered() > MAX_UNANSWERED:
                 due = time.time()
             elif due < time.time():
@@ -89,29 +105,31 @@ class Trader(threading.Thread):
                 due += len(burst) / self.rate
                 if self.random.random() < 0.1:
                     self._misbehave()
-            frame = self.connection.receive(0.01)
-            if frame:
-                self._note(frame)
+            self._note(*self.connection.receive_reports(0.01))
 
     def _create(self):
         draw, requests = self.random, self.record.requests
         action = draw.choices(wire.ACTIONS, (60, 22, 7, 10, 1))[0] if requests else "new"
-        request = Request(self.account, len(requests) + 1, action, draw.randint(1, INSTRUMENTS))
+        request = self._draw_order(action, draw.randint(1, SWEPT - 1))
         if action in ("cancel", "reduce", "replace"):
             target = draw.choice(requests[-40:])
-            request = request._replace(target=target.number, instrument=min(target.instrument, INSTRUMENTS),
-                                       quantity=draw.randint(1, 8))
-        if action in ("new", "replace"):
-            buy = draw.random() < 0.5
-            request = request._replace(buy=buy, tif=draw.choices(wire.TIFS, (7, 1, 1, 1))[0],
-                                       price=1000 + draw.randint(-4, 10) * (-1 if buy else 1),
-                                       quantity=draw.randint(1, 20))
-            if draw.random() < 0.02:
-                request = request._replace(**draw.choice(
-                    ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": INSTRUMENTS + 1})))
+            request = request._replace(target=target.number, instrument=min(target.instrument, SWEPT - 1))
+        if action in ("new", "replace") and draw.random() < 0.04:
+            request = request._replace(**draw.choice(draw.choice((INVALID, EXTREME))))
+        return self._number(request)
+
+    def _draw_order(self, action, instrument):
+        draw, request = self.random, Request(self.account, 0, action, instrument)
+        if action not in ("new", "replace"):
+            return request._replace(quantity=draw.randint(1, 8))
+        buy = draw.random() < 0.5
+        return request._replace(buy=buy, tif=draw.choices(wire.TIFS, (7, 1, 1, 1))[0],
+                                price=1000 + draw.randint(-4, 10) * (-1 if buy else 1), quantity=draw.randint(1, 20))
+
+    def _number(self, request):
         self.record.created.append(time.time())
-        requests.append(request)
-        return request
+        self.record.requests.append(request._replace(number=len(self.record.requests) + 1))
+        return self.record.requests[-1]
 
     def _misbehave(self):
         earlier = self.random.choice(self.record.requests[-100:])
@@ -128,12 +146,10 @@ class Trader(threading.Thread):
         self.record.repeats.update((request.number, how) for request in requests)
         self.connection.send_requests(requests)
 
-    def _note(self, frame):
-        if frame[0] != wire.REPORTS:
-            self.record.errors.append(f"an unexpected frame with tag {frame[0]}")
-            return
+    def _note(self, stream_id, reports):
         now = time.time()
-        self.stream_id, reports = wire.decode_reports(frame)
+        if stream_id is not None:
+            self.stream_id = stream_id
         for account, number, body in reports:
             self.record.reports.append(Report(now, account, number, body))
             self.last_report = number or self.last_report
@@ -145,8 +161,6 @@ class Trader(threading.Thread):
     def _collect(connection, count, numbered, seconds=20):
         reports, deadline = [], time.time() + seconds
         while len(reports) < count and time.time() < deadline:
-            frame = connection.receive(0.05)
-            if frame and frame[0] == wire.REPORTS:
-                reports += [Report(time.time(), *report) for report in wire.decode_reports(frame)[1]
-                            if bool(report[1]) == numbered]
+            reports += [Report(time.time(), *report) for report in connection.receive_reports(0.05)[1]
+                        if bool(report[1]) == numbered]
         return reports

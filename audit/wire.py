@@ -2,10 +2,8 @@
 
 import hmac
 import os
-import select
-import socket
-import time
 
+from links import HEARTBEAT_S, Closed, Link
 from record import Answer, Execution, Misnumbered
 
 REQUESTS, REPORTS, LOGON, LOGGED_ON, CLOSED = 1, 2, 3, 4, 9
@@ -16,15 +14,6 @@ OUTCOMES = ("accepted", "insufficient_funds", "unknown_instrument", "invalid_pri
             "other_content")
 CAUSES = ("malformed", "not_allowed", "unknown_account", "revoked_key", "superseded", "ahead", "unavailable",
           "slow_reader", "silent")
-HEARTBEAT_S = 0.5
-
-
-class Closed(ConnectionError):
-    """The gateway ended the connection and named a cause."""
-
-    def __init__(self, frame):
-        self.cause = CAUSES[frame[1]]
-        super().__init__(f"{self.cause}: {frame[3:].decode(errors='replace')}")
 
 
 def encode(*values):
@@ -106,15 +95,12 @@ def decode_reports(frame):
     return stream_id, reports
 
 
-class Connection:
+class Connection(Link):
     """An authenticated connection to a gateway. It sends heartbeats while it is being read."""
+    PORT = "port"
 
-    def __init__(self, address, key):
-        self.link = socket.create_connection(address, timeout=3 * HEARTBEAT_S)
-        self.link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.incoming, self.outgoing = bytearray(), bytearray()
-        self.link.setblocking(False)
-        self.heard = self.spoke = time.time()
+    def __init__(self, address, authority, key):
+        super().__init__(address, authority)
         self.beating = False
         name, secret = key.rsplit(":", 1)
         hello = b"KSTL\1\1" + os.urandom(16) + name.encode()
@@ -138,49 +124,34 @@ class Connection:
                 return last_request, stream_id
 
     def send(self, frame):
-        self.outgoing += len(frame).to_bytes(4, "big") + frame
-        self.spoke = time.time()
+        self.write(len(frame).to_bytes(4, "big") + frame)
 
     def send_requests(self, requests):
         for start in range(0, len(requests), 200):  # A trader's frame holds 16 KiB.
             self.send(bytes([REQUESTS]) + b"".join(map(encode_request, requests[start:start + 200])))
 
+    def receive_reports(self, wait):
+        """The stream ID or None, and the (account, number, body) of each report that has come after one wait."""
+        frame = self.receive(wait)
+        if frame and frame[0] != REPORTS:
+            raise Closed("unexpected", f"a frame with tag {frame[0]}")
+        return decode_reports(frame) if frame else (None, [])
+
     def receive(self, wait):
         """The next frame, or None if none is whole after one wait. Also writes what is queued."""
-        if self.beating and time.time() - self.spoke > HEARTBEAT_S / 2:
+        if self.beating and self.owes_heartbeat():
             self.send(bytes([REQUESTS]))
         if not self._has_frame():
-            self._transfer(wait)
+            self.transfer(wait)
         if not self._has_frame():
             return None
-        end = 4 + int.from_bytes(self.incoming[:4], "big")
-        frame = bytes(self.incoming[4:end])
-        del self.incoming[:end]
+        frame = self.take(4 + int.from_bytes(self.incoming[:4], "big"))[4:]
         if self.beating and frame[0] == CLOSED:
-            raise Closed(frame)
+            raise Closed(CAUSES[frame[1]], frame[3:].decode(errors="replace"))
         return frame
-
-    def flush(self):
-        del self.outgoing[:self.link.send(self.outgoing)]
-
-    def close(self):
-        self.link.close()
 
     def _has_frame(self):
         return len(self.incoming) >= 4 + int.from_bytes(self.incoming[:4], "big")
-
-    def _transfer(self, wait):
-        readable, writable, _ = select.select([self.link], [self.link] if self.outgoing else [], [], wait)
-        if readable:
-            data = self.link.recv(1 << 16)
-            if not data:
-                raise ConnectionError("closed")
-            self.incoming += data
-            self.heard = time.time()
-        elif time.time() - self.heard > 3 * HEARTBEAT_S:
-            raise ConnectionError("the gateway is silent")
-        elif writable:
-            self.flush()
 
     def _exchange(self, frame):
         self.send(frame)

@@ -1,0 +1,69 @@
+"""A client's socket, with or without TLS, that never blocks for longer than it is told."""
+
+import select
+import socket
+import ssl
+import time
+
+HEARTBEAT_S = 0.5
+
+
+class Closed(ConnectionError):
+    """The gateway ended the connection and named a cause."""
+
+    def __init__(self, cause, detail):
+        self.cause = cause
+        super().__init__(f"{cause}: {detail}")
+
+
+class Link:
+    def __init__(self, address, authority):
+        self.socket = socket.create_connection(address, timeout=3 * HEARTBEAT_S)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if authority:
+            context = ssl.create_default_context(cafile=authority)
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            self.socket = context.wrap_socket(self.socket, server_hostname=address[0])
+        self.socket.setblocking(False)
+        self.incoming, self.outgoing = bytearray(), bytearray()
+        self.heard = self.spoke = time.time()
+
+    def write(self, data):
+        self.outgoing += data
+        self.spoke = time.time()
+
+    def take(self, count):
+        data = bytes(self.incoming[:count])
+        del self.incoming[:count]
+        return data
+
+    def owes_heartbeat(self):
+        return time.time() - self.spoke > HEARTBEAT_S / 2
+
+    def transfer(self, wait):
+        readable, writable, _ = select.select([self.socket], [self.socket] if self.outgoing else [], [], wait)
+        if readable:
+            self._read()
+        elif time.time() - self.heard > 3 * HEARTBEAT_S:
+            raise ConnectionError("the gateway is silent")
+        if writable:
+            self.flush()
+
+    def flush(self):
+        try:
+            del self.outgoing[:self.socket.send(self.outgoing)]
+        except ssl.SSLWantWriteError:
+            return
+
+    def close(self):
+        self.socket.close()
+
+    def _read(self):
+        try:
+            data = self.socket.recv(1 << 16)  # More than a TLS record, so that none is left half read.
+        except ssl.SSLWantReadError:
+            return
+        if not data:
+            raise ConnectionError("closed")
+        self.incoming += data
+        self.heard = time.time()
