@@ -48,9 +48,10 @@ maker's group had last been given, and waits for exactly that.
 
 ## Gateways and ledgers
 
-A gateway follows a group's reports only while it has one of its traders. So the remedy is in who connects where, and needs
-no change in the gateway: each group's traders get their own gateways. What remains is that each loop of those gateways
-reads all of that one group's reports. A trades stream can be given to one ledger.
+A gateway follows a group's reports only while it has one of its traders, so each group's traders get their own gateways.
+At first each loop still read all of that group's reports; `reports.md` tells how followers came to pick them. A trades
+stream can be given to one ledger: with two groups and two ledgers, `verify` found each trade once in its own ledger after
+63 million requests.
 
 ## Adding a group
 
@@ -68,34 +69,63 @@ groups then traded with the old, and `verify` passed.
 
 ## On separate machines
 
-At d32072d, with one node on each 4-core virtual machine, a 2 ms least round trip and one short run of each case.
-`docs/scaling.md` has the method and the tables.
+`docs/scaling.md` has the method and today's tables.
 
-| Question | Goal | Measured |
+### First runs, at d32072d
+
+One short run of each case, with nodes still warming up, and every gateway loop reading all reports from the leader.
+
+| 300,000/s | Gateways | `election_timeout_ms` | To the bus: p50 | p99 | Bytes a request from the order-management leader |
+| --- | --- | --- | --- | --- | --- |
+| 200 connections | 4 | 1,000 | 20 ms | 42 ms | 217 |
+| 40,000 | 10 | 1,000 | 51 ms | 524 ms | 432 |
+| 40,000 | 20 | 100 | 2.7 s | 7.4 s | 680, and term 23 with no fault dealt |
+
+The floor's p99 was 13.2 and 279 ms. On a ramp, the median passed 100 ms at 775,000, 1,400,000 and 2,625,000/s with 1, 2
+and 4 groups; none of these was held. A zone lost at 100,000/s, with no delay between zones, gave 174 ms of silence, and the
+lost gateway's traders waited 7 s. These runs led to picking reports by account, which cut the leader's bytes to 55.
+
+### What stopped scaling next
+
+**One stall made every gateway catch up alone.** At 300,000/s with 8 gateways (24 loops), a snapshot stalled a follower, and
+its loops moved to other members. Each had a pass of its own over the reports until it had caught up, which took 59% of the
+leader's thread and 78% of a follower's. So those were late too, the loops moved again, and the p50 of answers stayed near
+2 s until the tape ended. Now feeds that stand in one block share it, and a pass just ahead of another slows down until they
+are one (d163434). With 16 gateways the same snapshot then cost 3 s of waits up to 0.6 s, and the group recovered. Cheaper
+snapshots (af4593b) removed that too. The run with the shared pass also had more gateways and spaced batches, so it does not
+separate the three; `ReportSorterTest` shows the sharing.
+
+**The leader's packets grew with the gateways.** Each loop sent it about 1,300 a second, 32,000 in all from 24 loops, and
+400,000 connections need 72 loops. With batches spaced by the number of gateways it got 29,000 from 48 loops and 31,000 from 72.
+
+**Heartbeats outweighed orders.** 400,000 idle connections with a heartbeat of 1 s sent each of 14 gateway machines 55,000
+packets a second each way. The tunnel dropped some, and one load machine had not logged all its accounts on after 150 s. With 10 s, all were
+connected in 34 s.
+
+**Every eighth account chose the same gateway.** One multiplication does not mix the bit that chooses between two, so with
+eight groups, one gateway of a pair was often idle (2b0cee6). And a gateway with few accounts had one loop even on its own
+machine, 79% busy at 550,000/s (5117d89).
+
+### Wrong guesses, and what was left
+
+| Guess | Test | Result |
 | --- | --- | --- |
-| p99 to the bus at 300,000/s over 40,000 connections | 1.25 x the floor, whose two runs gave 13.2 and 279 ms | 524 ms; 42 ms over 200 connections |
-| Rate with 1, 2 and 4 groups of each kind, on a ramp | 3.2 x at 4 | 775,000, 1,400,000 and 2,625,000/s: 3.4 x, or 2.8 x with a threshold of 200 ms in place of 100 |
-| A zone of five replicas lost, at 100,000/s | Nothing lost; silence of 160 ms | Nothing lost; 174 ms |
+| BBR's pacing adds to the waits | Cubic, at 100,000/s | p50 to the bus 10.3 ms against 10.6 |
+| Compiling untaken branches slows the machines | The JVM's usual trap limits, at 1 million/s | The leader's thread took 77% against 79% |
+| Excerpts that overtake their receipts are often read again | Bytes out of a bus leader over bytes in, where 4 is two followers, the groups and the record | 4.1 to 4.3 with two and four groups. So `Intake` still restarts on a refusal. Failovers were not counted |
+| With eight groups, two leaders on one machine are the limit | Leaders handed apart, at 6.4 million/s | The p50 was 24 ms, but one group still fell 11 s behind |
 
-**The fan-out that remains is from order management to the gateways.** At 300,000/s its leader sent 65 MB/s with 4
-gateways, 130 with 10 and 204 with 20, while the matching and bus leaders sent 7 to 9. With 20 gateways and the default
-election timeout the group reached term 23 and fell seconds behind. The next run halved the gateways and raised the timeout
-to 1,000 ms, and had no election; it does not show which change mattered. Many connections need many gateways, and every
-loop of each reads all the reports. Sending a loop only its own accounts' reports, as the bus does with results, is the
-next design to try. That it would also mend the p99 is a guess: the gateways used 2.1 to 2.8 of their 4 cores, and the
-generators' own p99 lag was 17 ms on the timed share and up to 211 ms on others.
+Earlier builds gave, in single runs: 13.2 and 24.2 ms to the bus at 300,000/s (af4593b with the shared pass), against a floor
+of 8.1 and 312 ms earlier that hour; 143 ms of silence with a zone lost; and 7 million/s on eight groups with a p50 of
+37 ms and a p99 of 1.4 s (2b0cee6), which is better than the final run at that rate. All their records were right.
 
-On the ramps, order management was again the busiest group, at 85 to 135 MB/s from each leader. No profile was taken, so
-whether its thread, its network or the gateways set the limit is not known.
+Two things are open. With eight groups a leader gets about 20,000 packets a second, against 12,000 with one, and carries
+0.8 million requests where one group carries 1.3; pacing the streams between groups is the next thing to try. And a lost
+gateway with 16,000 traders slowed everyone for 6 s, where at half the rate two lost gateways hardly moved the p50. It was
+not profiled.
 
-**A silently lost gateway costs its traders about 7 s**, although all three groups had new leaders and the bus was
-moving again after 174 ms.
-
-Two more runs were discarded because `--start-at` passed before the shares were ready. Allow 30 s for 40,000 accounts,
-and over a second for each million rows of tape.
-
-Not measured: 8 groups, a rate held for minutes, 6,000 instruments with 400,000 connections, and a zone lost at peak or with
-delay between zones.
+The figures came from a rougher form of `lab/spread`, which also printed each second's waits. The form in the repository
+has run on one machine only.
 
 ## A lost group
 
