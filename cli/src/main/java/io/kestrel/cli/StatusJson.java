@@ -70,6 +70,7 @@ final class StatusJson {
         json.writeNumberField("trimmed_id", stream.trimmedId());
         json.writeNumberField("held_bytes", stream.heldBytes());
         json.writeStringField("stuck", stream.stuck());
+        json.writeBooleanField("consumers_known", stream.consumersKnown());
         json.writeArrayFieldStart("consumers");
         for (BusCall.Cursor cursor : stream.consumers()) {
             json.writeStartObject();

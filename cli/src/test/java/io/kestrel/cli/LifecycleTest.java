@@ -67,6 +67,14 @@ class LifecycleTest {
             JsonNode status = statusJson(local);
             assertThat(named(status.get("nodes"), "bus-1-a").get("role").asText())
                     .isEqualTo("down");
+            assertThat(named(status.get("streams"), "results-1")
+                            .get("consumers_known")
+                            .asText())
+                    .isEqualTo("false");
+            assertThat(named(status.get("streams"), "reports-1")
+                            .get("consumers_known")
+                            .asText())
+                    .isEqualTo("true");
             JsonNode frozen = named(status.get("nodes"), "bus-1-b");
             assertThat(frozen.get("role").asText()).isEqualTo("unreachable");
             assertThat(frozen.get("pid").asLong())

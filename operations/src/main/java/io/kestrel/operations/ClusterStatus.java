@@ -62,6 +62,7 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams) {
             long trimmedId,
             long heldBytes,
             String stuck,
+            boolean consumersKnown,
             List<BusCall.Cursor> consumers) {
         /** The consumers that are furthest behind the bus, and so hold back the trim. */
         public List<BusCall.Cursor> holdingTrim() {

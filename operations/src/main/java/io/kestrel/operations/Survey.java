@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +51,7 @@ final class Survey {
                         nodes,
                         group,
                         output,
-                        cursors == null ? output.consumers() : await(cursors, nodes, output.name())));
+                        cursors == null ? reported(nodes, group, output) : await(cursors, nodes, output.name())));
             }
         }
         return new ClusterStatus(nodes.nodes(), streams);
@@ -88,16 +89,23 @@ final class Survey {
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private List<BusCall.Cursor> await(
+    /** Only a leader that is publishing has heard them from Kafka. */
+    private Optional<List<BusCall.Cursor>> reported(ClusterStatus nodes, String group, NodeStatus.Output output) {
+        boolean heard = nodes.leader(group).isPresent() && output.stuck().isEmpty();
+        return heard || !config.publishedStreams().contains(output.name())
+                ? Optional.of(output.consumers())
+                : Optional.empty();
+    }
+
+    private Optional<List<BusCall.Cursor>> await(
             CompletableFuture<List<BusCall.Cursor>> cursors, ClusterStatus nodes, String stream) {
         if (nodes.leader(config.busOf(stream)).isEmpty()) {
-            return List.of();
+            return Optional.empty();
         }
         try {
-            return cursors.join();
+            return Optional.of(cursors.join());
         } catch (CompletionException busAway) {
-            // The stream's own "stuck" says so.
-            return List.of();
+            return Optional.empty();
         }
     }
 
@@ -113,7 +121,7 @@ final class Survey {
     }
 
     private static StreamState describe(
-            ClusterStatus nodes, String group, NodeStatus.Output output, List<BusCall.Cursor> consumers) {
+            ClusterStatus nodes, String group, NodeStatus.Output output, Optional<List<BusCall.Cursor>> consumers) {
         boolean led = nodes.leader(group).isPresent();
         long trimmedId = output.trimmed().id();
         // A new leader knows nothing of its receiver until it has fenced it.
@@ -133,7 +141,8 @@ final class Survey {
                 trimmedId,
                 output.heldBytes(),
                 led ? output.stuck() : nodes.whyLeaderless(group),
-                consumers);
+                consumers.isPresent(),
+                consumers.orElse(List.of()));
     }
 
     private static Stream<NodeStatus> replicas(List<NodeState> nodes) {
