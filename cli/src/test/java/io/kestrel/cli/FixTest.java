@@ -7,11 +7,15 @@ import io.kestrel.client.Trader;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.TimeInForce;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -257,6 +261,38 @@ class FixTest extends SharedVenue {
             venue.revoke(12);
             assertThat(fix.logouts.poll(1, TimeUnit.MINUTES)).startsWith("revoked_key");
         }
+    }
+
+    @Test
+    void aLogonThatAnotherOvertakesIsNotRefusedForGood() throws Exception {
+        NodeConfig gateway = venue.cluster.config().node("gateway-1");
+        Message logon = new Message();
+        logon.getHeader().setString(8, "FIX.4.4");
+        logon.getHeader().setString(35, "A");
+        logon.getHeader().setString(49, "RIVAL");
+        logon.getHeader().setString(56, "KESTREL");
+        logon.getHeader().setInt(34, 1);
+        logon.getHeader().setUtcTimeStamp(52, LocalDateTime.now(ZoneOffset.UTC));
+        logon.setInt(98, 0);
+        logon.setInt(108, 300);
+        logon.setString(554, Keys.format(venue.cluster.tradeKey(20)));
+        byte[] bytes = logon.toString().getBytes(StandardCharsets.ISO_8859_1);
+        List<Socket> rivals = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            rivals.add(new Socket(gateway.address().host(), gateway.ports().fix()));
+        }
+        for (Socket rival : rivals) {
+            rival.getOutputStream().write(bytes);
+        }
+
+        List<String> starts = new ArrayList<>();
+        for (Socket rival : rivals) {
+            try (rival) {
+                rival.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
+                starts.add(new String(rival.getInputStream().readNBytes(30), StandardCharsets.ISO_8859_1));
+            }
+        }
+        assertThat(starts).anyMatch(start -> start.contains("35=A")).noneMatch(start -> start.contains("35=5"));
     }
 
     @Test

@@ -202,7 +202,8 @@ final class FixConnection extends TextConnection<String> {
         if (conversation != null) {
             conversation.engine().close();
         }
-        if (open && closed.cause() != CloseCause.SILENT) {
+        // After an outage the initiator's own abandoned logon may be the one that ousts this, so it must try again.
+        if (closed.cause() == CloseCause.SUPERSEDED || (open && closed.cause() != CloseCause.SILENT)) {
             server.loop().log("closing the FIX session of account " + session().account() + ": " + closed.detail());
         } else if (!open && !logon.isEmpty() && !closed.cause().isRetryable()) {
             writeText(refusal(closed).toString());
