@@ -74,7 +74,7 @@ record Executions(Tickets tickets, Replies replies) {
         return switch (ticket.request.action) {
             case NEW -> replies.execution(ticket, ExecType.NEW, report.number);
             case CANCEL_ALL -> ticket.moreParts ? null : Replies.massCancelReport(ticket, "");
-            case CANCEL, REDUCE, REPLACE -> null;
+            case CANCEL, REDUCE, REPLACE, AMEND -> null;
         };
     }
 

@@ -60,6 +60,10 @@ final class Upkeep {
 
     /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
     void onLeadWon() {
+        Rules rules = parts.host().machine().rules();
+        if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
+            parts.proposer().propose(new LogCommand.StartRules(Rules.BASELINE), applied -> {});
+        }
         long era = Eras.of(parts.replica().term());
         if (era > 0) {
             parts.proposer().propose(new LogCommand.StartEra(era), applied -> {});

@@ -6,5 +6,7 @@ public enum Action {
     CANCEL,
     REDUCE,
     REPLACE,
-    CANCEL_ALL
+    CANCEL_ALL,
+    /** Gives an open order a new price and a new total quantity, fills included. */
+    AMEND
 }

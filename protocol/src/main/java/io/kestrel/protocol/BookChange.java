@@ -22,6 +22,16 @@ public final class BookChange {
     public long price;
     public long lots;
 
+    // Trades only, and zero in those from 0.1.0: the log's time, and two parts of the trade's ID.
+    public long timeMs;
+    public int generation;
+    public long resultId;
+
+    /** For a trade in this matching group's stream. */
+    public TradeId tradeId(int matchingGroup) {
+        return new TradeId(generation, matchingGroup, resultId);
+    }
+
     /** What the level gains. */
     public long signedLots() {
         return kind == Kind.ADDED ? lots : -lots;
@@ -29,6 +39,9 @@ public final class BookChange {
 
     public void write(Writer out) {
         out.u8(kind.ordinal() | (buy ? 4 : 0)).varint(instrument).varint(price).varint(lots);
+        if (kind == Kind.TRADED && timeMs != 0) {
+            out.varint(timeMs).varint(generation).varint(resultId);
+        }
     }
 
     public BookChange read(Reader in) {
@@ -38,6 +51,9 @@ public final class BookChange {
         instrument = in.count();
         price = in.varint();
         lots = in.varint();
+        timeMs = kind == Kind.TRADED ? in.addedVarint() : 0;
+        generation = timeMs == 0 ? 0 : in.count();
+        resultId = timeMs == 0 ? 0 : in.varint();
         return this;
     }
 }

@@ -14,6 +14,7 @@ public class FlatRequest {
     public static final int REDUCE = Action.REDUCE.ordinal();
     public static final int REPLACE = Action.REPLACE.ordinal();
     public static final int CANCEL_ALL = Action.CANCEL_ALL.ordinal();
+    public static final int AMEND = Action.AMEND.ordinal();
 
     /** The first byte on the wire. Like every field, it has zeros for what the action does not use. */
     public int head;
@@ -24,6 +25,9 @@ public class FlatRequest {
     public long price;
     public long quantity;
     public long target;
+
+    /** Meaningful only in an amend. */
+    public long totalBefore;
 
     public final int action() {
         return head & 7;
@@ -43,16 +47,20 @@ public class FlatRequest {
         return (1 << NEW | 1 << REPLACE) >>> action() & 1;
     }
 
+    public final int hasPrice() {
+        return (1 << NEW | 1 << REPLACE | 1 << AMEND) >>> action() & 1;
+    }
+
     public final int hasQuantity() {
-        return (1 << NEW | 1 << REPLACE | 1 << REDUCE) >>> action() & 1;
+        return (1 << NEW | 1 << REPLACE | 1 << REDUCE | 1 << AMEND) >>> action() & 1;
     }
 
     public final int hasTarget() {
-        return (1 << CANCEL | 1 << REDUCE | 1 << REPLACE) >>> action() & 1;
+        return (1 << CANCEL | 1 << REDUCE | 1 << REPLACE | 1 << AMEND) >>> action() & 1;
     }
 
     /**
-     * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, is a mass cancel, or has a
+     * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, is a mass cancel or an amend, or has a
      * number of over four bytes. Then {@link Request#read} must judge it.
      */
     public final boolean read(byte[] from, int start, int end) {
@@ -83,7 +91,7 @@ public class FlatRequest {
         word = Varints.wordAt(from, at += extra + 1);
         int length = Varints.bytes(word);
         if (action > CANCEL) {
-            return extras < Integer.BYTES && readAmendment(from, from[start], first, at, end);
+            return extras < Integer.BYTES && readReduceOrReplace(from, from[start], first, at, end);
         }
         int ifNew = action - CANCEL;
         head = from[start] & (7 | (0x38 & ifNew));
@@ -94,7 +102,7 @@ public class FlatRequest {
     }
 
     /** A reduce has a quantity and a target, and a replace a price before them. */
-    private boolean readAmendment(byte[] from, int firstByte, int first, int at, int end) {
+    private boolean readReduceOrReplace(byte[] from, int firstByte, int first, int at, int end) {
         int action = firstByte & 7;
         int ifReplace = REDUCE - action;
         int second = Varints.wordAt(from, at);
@@ -117,5 +125,6 @@ public class FlatRequest {
         price = request.price;
         quantity = request.quantity;
         target = request.target;
+        totalBefore = request.totalBefore;
     }
 }

@@ -6,6 +6,7 @@ public final class FlatResult {
     public static final int FILL = Result.Kind.FILL.ordinal();
     public static final int CANCELLED = Result.Kind.CANCELLED.ordinal();
     public static final int MISSED = Result.Kind.MISSED.ordinal();
+    public static final int AMENDED = Result.Kind.AMENDED.ordinal();
 
     public int kind;
     public long sequence;
@@ -13,6 +14,10 @@ public final class FlatResult {
     public int account;
     public long request;
     public long quantity;
+    public long timeMs;
+
+    /** Set only by an amend, which also sets the price. */
+    public long open;
 
     // Set only by a fill.
     /** One or zero. */
@@ -24,7 +29,7 @@ public final class FlatResult {
 
     /**
      * Reads the fields that follow the addressees, which {@link FlatRequest#PADDING_BYTES} follow in turn. Returns false
-     * if they do not fill the message, or a number is long. Then {@link Result#read} must judge it.
+     * if they do not fill the message, as an amend's do not, or a number is long. Then {@link Result#read} must judge it.
      */
     public boolean read(int head, byte[] from, int start, int end) {
         kind = head & 3;
@@ -64,7 +69,14 @@ public final class FlatResult {
         word = Varints.wordAt(from, at += length);
         spare |= Integer.BYTES - (length = Varints.bytes(word) & ifQuantity);
         quantity = Varints.decode(word) & ifQuantity;
-        return spare >= 0 && at + length == end;
+        timeMs = 0;
+        if ((at += length) < end) {
+            wide = Varints.wideWordAt(from, at);
+            spare |= Long.BYTES - (length = Varints.wideBytes(wide));
+            timeMs = Varints.decodeWide(wide);
+            at += length;
+        }
+        return spare >= 0 && at == end;
     }
 
     public void set(Result result) {
@@ -74,6 +86,8 @@ public final class FlatResult {
         account = result.account;
         request = result.request;
         quantity = result.quantity;
+        timeMs = result.timeMs;
+        open = result.open;
         takerBuys = result.takerBuys ? 1 : 0;
         makerAccount = result.makerAccount;
         makerRequest = result.makerRequest;

@@ -18,6 +18,11 @@ public final class Generations {
         return (generation - 1) * SPAN;
     }
 
+    /** The generation whose range a number is in. */
+    public static int of(long number) {
+        return (int) (number / SPAN) + 1;
+    }
+
     /** The start of the range that a number is in. */
     static long startOf(long number) {
         return number - number % SPAN;

@@ -66,6 +66,11 @@ public final class Reader {
         return varintByBytes();
     }
 
+    /** A varint that an older writer's message ends before. It is then zero. */
+    public long addedVarint() {
+        return position < limit ? varint() : 0;
+    }
+
     private long varintByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

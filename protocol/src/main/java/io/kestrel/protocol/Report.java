@@ -11,7 +11,7 @@ public final class Report {
     /** A resend of one of an account's latest this many requests gets its original answer. */
     public static final int RESEND_WINDOW = 64;
 
-    /** What is reported. The first six kinds are numbered. */
+    /** What is reported. The first six kinds and {@link #AMENDED} are numbered. */
     public enum Kind {
         /** Has request, group and sequence. */
         ACCEPTED,
@@ -34,17 +34,19 @@ public final class Report {
         /** Has token and outcome. */
         LOGIN_REFUSED,
         /** Order management has ended the session of this token: token and outcome. */
-        SESSION_ENDED;
+        SESSION_ENDED,
+        /** Has the order's fields as amended, the quantity taken off or else 0, and cause. */
+        AMENDED;
 
         /** Whether a report of this kind has a number, and is sent again to a trader who missed it. */
         public boolean isNumbered() {
-            return ordinal() <= MISSED.ordinal();
+            return ordinal() <= MISSED.ordinal() || this == AMENDED;
         }
     }
 
     private static final Kind[] KINDS = Kind.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
-    private static final int MAX_BYTES = 12 * Varints.MAX_BYTES;
+    private static final int MAX_BYTES = 16 * Varints.MAX_BYTES;
     private static final int KIND_MASK = 15;
     private static final int BUY = 16;
     private static final int MAKER = 32;
@@ -91,19 +93,42 @@ public final class Report {
     public long lastRequest;
     public long lastReport;
 
+    /**
+     * Numbered kinds only: the Unix time of the log entry that decided it. It is zero in reports from 0.1.0, and a report
+     * with zero is written as 0.1.0 wrote it.
+     */
+    public long timeMs;
+
+    // With the group, the ID of a fill that has a time.
+    public int generation;
+    public long resultId;
+
+    public TradeId tradeId() {
+        return new TradeId(generation, group, resultId);
+    }
+
     /** Writes the fields of its kind, and ignores the others. */
     public void write(Writer out) {
         if (kind == Kind.ACCEPTED) {
             byte[] bytes = out.room(MAX_BYTES);
             int at = Varints.put(bytes, writeStart(bytes, out.length(), 0), (long) group);
             out.extendTo(Varints.putWide(bytes, at, sequence));
-        } else if (kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED) {
+        } else if (kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED || kind == Kind.AMENDED) {
             out.extendTo(writeExecution(out.room(MAX_BYTES), out.length()));
         } else if (kind.isNumbered()) {
             out.extendTo(writeStart(out.room(MAX_BYTES), out.length(), 0));
             writeRareKind(out);
         } else {
             writeRareKind(out.varint(account).u8(kind.ordinal()));
+        }
+        if (timeMs != 0 && kind.isNumbered()) {
+            byte[] bytes = out.room(4 * Varints.MAX_BYTES);
+            int at = Varints.putWide(bytes, out.length(), timeMs);
+            if (kind == Kind.FILL) {
+                at = Varints.put(bytes, Varints.put(bytes, at, (long) generation), (long) group);
+                at = Varints.putWide(bytes, at, resultId);
+            }
+            out.extendTo(at);
         }
     }
 
@@ -169,8 +194,16 @@ public final class Report {
                 group = in.count();
                 sequence = in.varint();
             }
-            case FILL, CANCELLED, REDUCED -> readExecution(in, (head & TRADED) != 0);
+            case FILL, CANCELLED, REDUCED, AMENDED -> readExecution(in, (head & TRADED) != 0);
             default -> readRareKind(in);
+        }
+        timeMs = kind.isNumbered() ? in.addedVarint() : 0;
+        generation = 0;
+        resultId = 0;
+        if (timeMs != 0 && kind == Kind.FILL) {
+            generation = in.count();
+            group = in.count();
+            resultId = in.varint();
         }
 
         return this;
@@ -235,7 +268,7 @@ public final class Report {
                     case ACCEPTED -> position;
                     case REFUSED, LOGIN_REFUSED, SESSION_ENDED -> answer;
                     case FILL -> order + " price=" + price + (maker ? " maker" : " taker");
-                    case CANCELLED, REDUCED -> order + " cause=" + cause;
+                    case CANCELLED, REDUCED, AMENDED -> order + " cause=" + cause;
                     case MISSED -> " instrument=" + instrument;
                     case RESENT -> " request=" + request + answer + position;
                     case MISNUMBERED -> " request=" + request + answer + " last_request=" + lastRequest;

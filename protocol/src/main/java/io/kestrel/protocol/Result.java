@@ -8,7 +8,9 @@ public final class Result {
         FILL,
         CANCELLED,
         REDUCED,
-        MISSED
+        MISSED,
+        /** Has the new {@link #price} and {@link #open}. It is written as a reduction with those added. */
+        AMENDED
     }
 
     private static final Kind[] KINDS = Kind.values();
@@ -33,11 +35,20 @@ public final class Result {
     public int makerAccount;
     public long makerRequest;
     public long price;
+
+    /** The lots filled, cancelled or taken off. An amend that adds lots takes off none. */
     public long quantity;
 
+    /** Amends only: the lots that are open afterwards, before any fills that the amend causes. */
+    public long open;
+
+    /** The Unix time of the log entry that caused it. Zero in results from 0.1.0. */
+    public long timeMs;
+
     public void write(Writer out) {
-        to.write(kind.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);
-        byte[] bytes = out.room(8 * Varints.MAX_BYTES);
+        Kind written = kind == Kind.AMENDED ? Kind.REDUCED : kind;
+        to.write(written.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);
+        byte[] bytes = out.room(9 * Varints.MAX_BYTES);
         int at = Varints.putWide(bytes, out.length(), sequence);
         at = Varints.put(bytes, at, (long) instrument);
         at = Varints.put(bytes, at, (long) account);
@@ -47,9 +58,19 @@ public final class Result {
             at = Varints.put(bytes, at, makerRequest);
             at = Varints.put(bytes, at, price);
         }
-        out.extendTo(kind == Kind.MISSED ? at : Varints.put(bytes, at, quantity));
+        if (kind != Kind.MISSED) {
+            at = Varints.put(bytes, at, quantity);
+        }
+        if (timeMs != 0 || kind == Kind.AMENDED) {
+            at = Varints.putWide(bytes, at, timeMs);
+        }
+        if (kind == Kind.AMENDED) {
+            at = Varints.put(bytes, Varints.put(bytes, at, price), open);
+        }
+        out.extendTo(at);
     }
 
+    /** The reader must hold exactly one message. Fields that a later release has added are passed over. */
     public Result read(Reader in) {
         int head = to.read(in);
         // Storing a reference into an old object costs the collector a fence.
@@ -66,6 +87,13 @@ public final class Result {
         makerRequest = fill ? in.varint() : 0;
         price = fill ? in.varint() : 0;
         quantity = kind == Kind.MISSED ? 0 : in.varint();
+        timeMs = in.addedVarint();
+        open = 0;
+        // A later release's plain reduction may have more fields, after a price of zero.
+        if (kind == Kind.REDUCED && (price = in.addedVarint()) != 0) {
+            kind = Kind.AMENDED;
+            open = in.varint();
+        }
         return this;
     }
 }

@@ -11,6 +11,12 @@ import io.kestrel.platform.Identity;
 public record Rules(int known, int started) {
     public static final Codec<Rules> CODEC = Codec.of(Rules.class);
 
+    /**
+     * Every node that can join this one's group knows this version, so a leader starts it before anything else. Older
+     * rules only replay old logs.
+     */
+    public static final int BASELINE = 2;
+
     /** A matching group's one command: this version applies to all later entries. Answered with {@link Rules}. */
     public record Start(Identity by, int version) {
         public static final Codec<Start> CODEC = Codec.of(Start.class);

@@ -12,17 +12,41 @@ public final class Trade {
     public long price;
     public long quantity;
 
+    /** The Unix time of the matching group's log entry. In trades from 0.1.0 it is zero, as are the side and orders. */
+    public long timeMs;
+
+    /** From {@link TradeId#generationOf}. */
+    public int generation;
+
+    public boolean takerBuys;
+
+    // The requests that entered the two orders.
+    public long buyerRequest;
+    public long sellerRequest;
+
+    public TradeId id() {
+        return new TradeId(generation, matchingGroup, resultId);
+    }
+
     public void write(Writer out) {
-        byte[] bytes = out.room(7 * Varints.MAX_BYTES);
+        byte[] bytes = out.room(12 * Varints.MAX_BYTES);
         int at = Varints.put(bytes, out.length(), (long) matchingGroup);
         at = Varints.putWide(bytes, at, resultId);
         at = Varints.put(bytes, at, (long) instrument);
         at = Varints.put(bytes, at, (long) buyer);
         at = Varints.put(bytes, at, (long) seller);
         at = Varints.put(bytes, at, price);
-        out.extendTo(Varints.put(bytes, at, quantity));
+        at = Varints.put(bytes, at, quantity);
+        if (timeMs != 0) {
+            at = Varints.putWide(bytes, at, timeMs);
+            at = Varints.put(bytes, at, (long) generation);
+            at = Varints.put(bytes, at, takerBuys ? 1L : 0L);
+            at = Varints.put(bytes, Varints.put(bytes, at, buyerRequest), sellerRequest);
+        }
+        out.extendTo(at);
     }
 
+    /** The reader must hold exactly one message. Fields that a later release has added are passed over. */
     public Trade read(Reader in) {
         matchingGroup = in.count();
         resultId = in.varint();
@@ -31,6 +55,11 @@ public final class Trade {
         seller = in.count();
         price = in.varint();
         quantity = in.varint();
+        timeMs = in.addedVarint();
+        generation = timeMs == 0 ? TradeId.generationOf(resultId, 0, 0) : in.count();
+        takerBuys = in.addedVarint() != 0;
+        buyerRequest = in.addedVarint();
+        sellerRequest = in.addedVarint();
         return this;
     }
 }

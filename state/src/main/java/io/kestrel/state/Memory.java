@@ -3,21 +3,37 @@ package io.kestrel.state;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * All the state of one machine, as arrays of longs. It gives the machine its snapshot, restore and digest. A machine
  * makes its arrays in its constructor, always in the same order, and keeps no other state that outlives an entry.
+ *
+ * <p>A later layout adds arrays, which count only once the log has started it. Until then the image and the digest are
+ * those of the older release, so old and new nodes can share a group.
  */
 public final class Memory {
-    private final int layoutVersion;
-    private final List<Region> arrays = new ArrayList<>();
-    private final Backlog backlog = new Backlog();
+    private final Layouts layouts;
+    private final int since;
 
-    /** An image is restored only by a machine with the same {@code layoutVersion}. */
-    public Memory(int layoutVersion) {
-        this.layoutVersion = layoutVersion;
+    /** {@code layout} is the oldest whose images can be restored, and the one that is in use at first. */
+    public Memory(int layout) {
+        this(new Layouts(layout), layout);
+    }
+
+    private Memory(Layouts layouts, int since) {
+        this.layouts = layouts;
+        this.since = since;
+    }
+
+    /** The same memory, for making the arrays that a layout adds. They must stay unchanged until it has started. */
+    public Memory since(int layout) {
+        layouts.declare(layout);
+        return new Memory(layouts, layout);
+    }
+
+    /** Call it from an entry of the log, so that every replica does at the same place. */
+    public void startLayout(int layout) {
+        layouts.start(layout);
     }
 
     /** A new array of zeros. */
@@ -28,15 +44,15 @@ public final class Memory {
     }
 
     void add(Region array, int words) {
-        array.shadow = new Shadow(arrays.size(), array, backlog);
+        array.shadow = new Shadow(array, layouts.backlog);
         array.growTo(words);
-        arrays.add(array);
+        layouts.add(array, since);
     }
 
     /** A checksum of every value that has been set so far, in order. It survives a restore. */
     public long digest() {
         long digest = 0;
-        for (Region array : arrays) {
+        for (Region array : layouts.arrays()) {
             digest = HashIndex.mix(digest + array.digest + array.header);
         }
         return digest;
@@ -44,16 +60,16 @@ public final class Memory {
 
     /** The bytes that the arrays occupy. */
     public long bytes() {
-        return arrays.stream().mapToLong(Region::touchedBytes).sum();
+        return layouts.arrays().stream().mapToLong(Region::touchedBytes).sum();
     }
 
     /** The state as it is now, however it changes while the image is read. One image at a time. */
     public Image image() {
-        return new MemoryImage(layoutVersion, arrays, backlog);
+        return new MemoryImage(layouts.current(), layouts.arrays(), layouts.backlog);
     }
 
     /** Loads an image into a machine that has applied nothing. Reads no further than the image's end. */
     public void restore(InputStream image) throws IOException {
-        MemoryImage.restore(image, layoutVersion, arrays);
+        MemoryImage.restore(image, layouts);
     }
 }

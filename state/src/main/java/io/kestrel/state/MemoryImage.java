@@ -41,7 +41,7 @@ final class MemoryImage implements Image {
         for (Region array : arrays) {
             head.putInt(array.words()).putLong(array.digest).putLong(array.header);
             Shadow shadow = requireNonNull(array.shadow);
-            shadow.start();
+            shadow.start(unswept.size());
             unswept.add(shadow);
         }
         head.flip();
@@ -67,12 +67,18 @@ final class MemoryImage implements Image {
         return more;
     }
 
-    static void restore(InputStream image, int layoutVersion, List<Region> arrays) throws IOException {
+    static void restore(InputStream image, Layouts layouts) throws IOException {
         DataInputStream in = new DataInputStream(image);
         ByteBuffer buffer = ByteBuffer.allocate(MAX_RUN_WORDS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         read(in, buffer, 3 * Integer.BYTES);
         expect("format version", buffer.getInt(), FORMAT_VERSION);
-        expect("layout version", buffer.getInt(), layoutVersion);
+        int layout = buffer.getInt();
+        if (layout < layouts.current() || layout > layouts.newest()) {
+            throw new IOException("the image's layout version is " + layout + ", but this program reads "
+                    + layouts.current() + " to " + layouts.newest());
+        }
+        layouts.start(layout);
+        List<Region> arrays = layouts.arrays();
         expect("array count", buffer.getInt(), arrays.size());
         UnsafeBuffer words = new UnsafeBuffer(buffer);
         long missingWords = 0;

@@ -18,7 +18,6 @@ final class Shadow {
     /** Room for a run of one line. */
     static final int LEAST_ROOM_BYTES = Long.BYTES + LINE_BYTES;
 
-    private final int number;
     private final Region array;
     private final Backlog backlog;
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -26,13 +25,16 @@ final class Shadow {
     /** A bit for each line that has been saved. */
     private long[] saved = new long[0];
 
-    Shadow(int number, Region array, Backlog backlog) {
-        this.number = number;
+    /** The array's place in the image. */
+    private int number;
+
+    Shadow(Region array, Backlog backlog) {
         this.array = array;
         this.backlog = backlog;
     }
 
-    void start() {
+    void start(int place) {
+        number = place;
         saved = new long[array.words() / LINE_WORDS / Long.SIZE + 1];
         array.uncopiedWords = array.words();
     }

@@ -79,7 +79,33 @@ class MemoryTest {
 
         assertThatThrownBy(() -> newer.restore(new ByteArrayInputStream(read(memory.image(), () -> {}))))
                 .isInstanceOf(IOException.class)
-                .hasMessage("the image's layout version is 7, but this program needs 8");
+                .hasMessage("the image's layout version is 7, but this program reads 8 to 8");
+    }
+
+    @Test
+    void aLaterLayoutsArraysCountOnlyOnceItHasStarted() throws IOException {
+        scribble(100);
+        byte[] old = read(memory.image(), () -> {});
+        Memory newer = new Memory(7);
+        LongArray added = newer.since(8).array(2);
+        LongArray kept = newer.array(0);
+        newer.restore(new ByteArrayInputStream(old));
+
+        assertThat(newer.digest()).isEqualTo(memory.digest());
+        assertThat(read(newer.image(), () -> {})).isEqualTo(old);
+
+        newer.startLayout(8);
+        added.set(1, 42);
+        byte[] upgraded = read(newer.image(), () -> kept.set(0, 5));
+        Memory restored = new Memory(7);
+        LongArray addedCopy = restored.since(8).array(2);
+        LongArray keptCopy = restored.array(0);
+        restored.restore(new ByteArrayInputStream(upgraded));
+
+        assertThat(contents(addedCopy)).containsExactly(0, 42);
+        assertThat(contents(keptCopy)).isEqualTo(contents(array));
+        assertThatThrownBy(() -> new Memory(7).restore(new ByteArrayInputStream(upgraded)))
+                .hasMessage("the image's layout version is 8, but this program reads 7 to 7");
     }
 
     @Test

@@ -81,6 +81,9 @@ public final class Host implements StateMachine {
             reply = machine.onCommand(call.body(), timeMs);
         } else if (command instanceof LogCommand.StartEra start) {
             machine.startEra(start.era(), timeMs);
+        } else if (command instanceof LogCommand.StartRules start
+                && start.version() > machine.rules().started()) {
+            machine.startRules(start.version(), timeMs);
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
         } else if (command instanceof LogCommand.Skip skip

@@ -49,6 +49,10 @@ public sealed interface LogCommand {
     @Tag(29)
     record StartEra(long era) implements LogCommand {}
 
+    /** Starts a version of the machine's rules, unless it or a later one is in force. */
+    @Tag(30)
+    record StartRules(int version) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

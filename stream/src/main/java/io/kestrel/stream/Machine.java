@@ -84,6 +84,9 @@ public interface Machine {
         return new Rules(1, 1);
     }
 
+    /** Later entries are applied by this version, which is above the one in force. State is migrated here. */
+    default void startRules(int version, long timeMs) {}
+
     /** The state has come from a backup. Numbers that it may have given out since must move beyond that generation. */
     default void startGeneration(long generation) {}
 

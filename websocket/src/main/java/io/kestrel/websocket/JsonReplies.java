@@ -23,7 +23,7 @@ record JsonReplies(Listings listings) {
                 execution(json, report)
                         .put("fill_price", listings.of(report.instrument).price(report.price))
                         .put("maker", report.maker);
-            case CANCELLED, REDUCED -> execution(json, report).put("cause", report.cause);
+            case CANCELLED, REDUCED, AMENDED -> execution(json, report).put("cause", report.cause);
             case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
             case RESENT ->
                 json.put("outcome", report.outcome).put("group", report.group).put("sequence", report.sequence);

@@ -62,7 +62,8 @@ class GeneratorTest {
 
         assertThat(tape.rows()).isEqualTo(ROWS);
         assertThat(new TapeIndex(tape).accounts()).hasSize(5_000);
-        assertThat(requests.stream().map(request -> request.action).distinct()).containsOnly(Action.values());
+        assertThat(requests.stream().map(request -> request.action).distinct())
+                .containsOnly(Action.NEW, Action.CANCEL, Action.REDUCE, Action.REPLACE, Action.CANCEL_ALL);
         assertThat(requests.stream().map(request -> request.tif).distinct()).containsOnly(TimeInForce.values());
         assertThat(Holdings.on(tape)).hasSizeLessThan(5 * 5_000);
     }

@@ -18,6 +18,7 @@ final class Wording {
             case REPLACE -> "replace order " + request.target + " with " + order;
             case CANCEL -> "cancel order " + request.target;
             case REDUCE -> "reduce order " + request.target + " by " + request.quantity;
+            case AMEND -> "amend order " + request.target + " to " + request.quantity + " in all at " + request.price;
             case CANCEL_ALL -> "cancel all orders";
         };
         return action + " on instrument " + request.instrument;
@@ -29,6 +30,7 @@ final class Wording {
             case FILL ->
                 order + (result.takerBuys ? " buys " : " sells ") + result.quantity + " at " + result.price
                         + " against order " + result.makerRequest + " of account " + result.makerAccount;
+            case AMENDED -> "amended to " + result.open + " open at " + result.price;
             case MISSED -> "missed, because its target was not open";
             default -> label(result.kind) + " " + result.quantity + " of " + order;
         };

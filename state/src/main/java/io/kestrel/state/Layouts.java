@@ -1,0 +1,53 @@
+package io.kestrel.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The arrays of one {@link Memory}, and which of them are in the layout that is in use. */
+final class Layouts {
+    private record Added(Region array, int since) {}
+
+    final Backlog backlog = new Backlog();
+    private final List<Added> all = new ArrayList<>();
+    private final List<Region> inUse = new ArrayList<>();
+    private int current;
+    private int newest;
+
+    Layouts(int oldest) {
+        current = oldest;
+        newest = oldest;
+    }
+
+    void declare(int layout) {
+        newest = Math.max(newest, layout);
+    }
+
+    void add(Region array, int since) {
+        all.add(new Added(array, since));
+        if (since <= current) {
+            inUse.add(array);
+        }
+    }
+
+    /** The layout never falls. */
+    void start(int layout) {
+        if (layout > newest) {
+            throw new IllegalArgumentException("layout " + layout + " is beyond the newest, " + newest);
+        }
+        current = Math.max(current, layout);
+        inUse.clear();
+        all.stream().filter(added -> added.since <= current).forEach(added -> inUse.add(added.array));
+    }
+
+    int current() {
+        return current;
+    }
+
+    int newest() {
+        return newest;
+    }
+
+    List<Region> arrays() {
+        return inUse;
+    }
+}
