@@ -100,7 +100,6 @@ final class Administration {
             refuseIf(
                     version < state.venue.rulesVersion(),
                     "the rules are at version " + state.venue.rulesVersion() + " and cannot go back");
-            state.venue.set(Venue.RULES_VERSION, version);
         }
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
-    public static final int RULES_VERSION = 1;
+    public static final int RULES_VERSION = 2;
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
@@ -174,7 +175,9 @@ public final class OmsMachine implements Machine {
         OmsReply reply = new OmsReply.Done(false);
         if (call instanceof OmsCall.Admin admin) {
             reply = administration.onChange(admin, timeMs);
-            checkRules();
+            if (admin.change() instanceof OmsChange.SetRules set && set.version() > state.venue.rulesVersion()) {
+                startRules(set.version(), timeMs);
+            }
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.notes());
             reply = error.isEmpty() ? reply : new OmsReply.Failed(error);
@@ -192,6 +195,13 @@ public final class OmsMachine implements Machine {
     @Override
     public Rules rules() {
         return new Rules(RULES_VERSION, state.venue.rulesVersion());
+    }
+
+    @Override
+    public void startRules(int version, long timeMs) {
+        state.venue.set(Venue.RULES_VERSION, version);
+        checkRules();
+        state.memory.startLayout(OmsState.LAYOUT_OF_RULES_2);
     }
 
     @Override

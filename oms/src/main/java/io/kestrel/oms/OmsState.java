@@ -5,10 +5,12 @@ import io.kestrel.state.Memory;
 
 /** The tables that several parts of the machine share. */
 final class OmsState {
-    /** Raise it whenever an array is added, moved or given another meaning. */
-    private static final int LAYOUT_VERSION = 6;
+    /** Its arrays keep their order and meaning. Others come from {@link Memory#since} a later layout. */
+    private static final int OLDEST_LAYOUT = 6;
 
-    final Memory memory = new Memory(LAYOUT_VERSION);
+    static final int LAYOUT_OF_RULES_2 = 7;
+
+    final Memory memory = new Memory(OLDEST_LAYOUT);
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);
     final Holdings holdings = new Holdings(memory, accounts);

@@ -10,7 +10,10 @@ import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A list of records that only grows, kept encoded in a machine's memory. For what is written and read rarely. */
+/**
+ * A list of records that only grows, kept encoded in a machine's memory. For what is written and read rarely. Only the
+ * fields of version 1 are kept, so that an old log gives the same state under every release.
+ */
 final class RecordList<T> {
     private final Codec<T> codec;
     private final LongArray starts;
@@ -29,7 +32,7 @@ final class RecordList<T> {
 
     /** Returns the record's index. */
     int add(T record) {
-        DirectBuffer encoded = codec.encode(record);
+        DirectBuffer encoded = codec.encode(record, 1);
         ByteBuffer padded = ByteBuffer.allocate(BitUtil.align(encoded.capacity(), Long.BYTES));
         encoded.getBytes(0, padded, 0, encoded.capacity());
         int index = size();

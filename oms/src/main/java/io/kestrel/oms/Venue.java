@@ -27,6 +27,13 @@ final class Venue {
     private static final int STATE_SHIFT = 8;
     private static final long BYTE = 0xFF;
 
+    // The words of an instrument's terms.
+    private static final int BASE = 0;
+    private static final int QUOTE = 1;
+    private static final int BASE_UNITS = 2;
+    private static final int QUOTE_UNITS = 3;
+    private static final int TERM_WORDS = 4;
+
     private final LongArray fields;
     /** By instrument: its index in the definitions (high half), its state and its matching group. 0 is the venue. */
     private final LongArray listings;
@@ -36,6 +43,12 @@ final class Venue {
     private final LongArray pressures;
     private final LongArray instrumentsInGroup;
 
+    /**
+     * By instrument, how its assets and factors differ from plain ones. It ends with the last that is not plain, so the
+     * others cost no look-up.
+     */
+    private final LongArray terms;
+
     Venue(Memory memory) {
         fields = memory.array(FIELDS);
         listings = memory.array(1);
@@ -43,6 +56,7 @@ final class Venue {
         symbols = new Table(memory, 0);
         pressures = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
     }
 
     long get(int field) {
@@ -60,6 +74,35 @@ final class Venue {
     /** Every group starts under version 1. */
     int rulesVersion() {
         return (int) Math.max(1, get(RULES_VERSION));
+    }
+
+    boolean hasRules2() {
+        return get(RULES_VERSION) >= 2;
+    }
+
+    /** The asset that a listed instrument's sellers deliver. */
+    int base(int instrument) {
+        return instrument + (int) term(instrument, BASE);
+    }
+
+    /** The asset that a listed instrument's buyers pay in. */
+    int quote(int instrument) {
+        return (int) term(instrument, QUOTE);
+    }
+
+    /** The units of the base in one lot: at least 1, and fixed for good. */
+    long baseUnits(int instrument) {
+        return 1 + term(instrument, BASE_UNITS);
+    }
+
+    /** The units of the quote that one lot costs for each tick of its price: at least 1, and fixed for good. */
+    long quoteUnits(int instrument) {
+        return 1 + term(instrument, QUOTE_UNITS);
+    }
+
+    private long term(int instrument, int word) {
+        int at = instrument * TERM_WORDS + word;
+        return at < terms.length() ? terms.get(at) : 0;
     }
 
     /** Zero for an instrument that is not listed. */

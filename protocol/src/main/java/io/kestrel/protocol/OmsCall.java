@@ -83,4 +83,8 @@ public sealed interface OmsCall {
     /** Answered with {@link OmsReply.Notes}. A read key is not enough. */
     @Tag(25)
     record GetNotes(int account, long afterKey) implements Query {}
+
+    /** The assets from this ID on. Answered with {@link OmsReply.Assets}. */
+    @Tag(26)
+    record GetAssets(int fromId) implements Query {}
 }

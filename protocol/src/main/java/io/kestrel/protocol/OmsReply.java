@@ -42,7 +42,19 @@ public sealed interface OmsReply {
     record Instruments(List<Listing> listings, boolean more) implements OmsReply {}
 
     /** An instrument, what operators allow on it, and the pressure that applies to it. */
-    record Listing(Instrument instrument, TradingState state, Pressure pressure) {}
+    record Listing(
+            Instrument instrument,
+            TradingState state,
+            Pressure pressure,
+            @Since(2) Terms terms) {
+        public Listing(Instrument instrument, TradingState state, Pressure pressure) {
+            this(instrument, state, pressure, Terms.PLAIN);
+        }
+    }
+
+    /** By ID. */
+    @Tag(13)
+    record Assets(List<Asset> assets, boolean more) implements OmsReply {}
 
     /** A page may be empty although there is more. See {@link OmsCall.GetBalances#after}. */
     @Tag(5)

@@ -24,6 +24,11 @@ public final class Streams {
         return "trades-" + omsGroup;
     }
 
+    /** {@link Change}s, from an order-management group to the bus. */
+    public static String changes(int omsGroup) {
+        return "changes-" + omsGroup;
+    }
+
     /** What an order-management group tells its traders, read by gateways. */
     public static String reports(int omsGroup) {
         return "reports-" + omsGroup;

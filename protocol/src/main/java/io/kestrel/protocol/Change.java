@@ -1,0 +1,74 @@
+package io.kestrel.protocol;
+
+import io.kestrel.platform.Identity;
+
+/**
+ * One message of a changes stream: whatever, apart from a trade, changes a balance or a right in an order-management
+ * group. Refused changes are left out.
+ *
+ * <p>The stream starts with an opening, which states all that the group holds, and has another after each restore or
+ * forced admission. An account's balance is its last opening balance, plus the later transfers, plus its side of the
+ * trades beyond that opening's {@link SettledThrough}.
+ *
+ * @param timeMs the Unix time of the group's log entry
+ * @param afterTradeId the last ID of the same group's trades stream at that moment
+ * @param number the change's entry in the audit trail, shared by all its messages; zero in an opening
+ */
+public record Change(long timeMs, long afterTradeId, long number, Event event) {
+    public static final Codec<Change> CODEC = Codec.of(Change.class);
+
+    /** The most UTF-8 bytes of a transfer's key or a key's subject, so that every message fits in 255. */
+    public static final int MAX_NAME_BYTES = 192;
+
+    /** What happened. */
+    public sealed interface Event {}
+
+    /** The first message of every operator's change. Both texts are for people, and may be cut short. */
+    @Tag(1)
+    public record Operated(String by, String action) implements Event {}
+
+    /** Movement {@code index}, from 0, of a transfer's {@code count}. A withdrawal's units are negative. */
+    @Tag(2)
+    public record Transferred(String key, int index, int count, int account, int asset, long units) implements Event {}
+
+    @Tag(3)
+    public record Revoked(Identity key) implements Event {}
+
+    /** Replaces what was known of the asset. It precedes the listings that use it. */
+    @Tag(4)
+    public record AssetDefined(Asset asset) implements Event {}
+
+    /** Replaces what was known of the instrument. It precedes the instrument's trades. */
+    @Tag(5)
+    public record Listed(Instrument instrument, Terms terms) implements Event {}
+
+    /**
+     * Starts an opening, which replaces all that was known of the group. Up to {@link OpeningEnded} come only {@link
+     * SettledThrough}, {@link AssetDefined}, {@link Listed}, {@link Revoked} and {@link OpeningBalance}, in that order.
+     */
+    @Tag(6)
+    public record OpeningStarted(Cause cause) implements Event {}
+
+    /**
+     * The opening balances include this matching group's fills up to this result, whichever group's trades stream has
+     * them. Of a matching group that is not named they include none.
+     */
+    @Tag(7)
+    public record SettledThrough(int matchingGroup, long resultId) implements Event {}
+
+    /** Available and frozen units together. */
+    @Tag(8)
+    public record OpeningBalance(int account, int asset, long units) implements Event {}
+
+    /** {@code balances} counts the opening's {@link OpeningBalance}s. */
+    @Tag(9)
+    public record OpeningEnded(long balances) implements Event {}
+
+    /** Why there is an opening. */
+    public enum Cause {
+        /** The group is new, or was upgraded from 0.1.0. */
+        START,
+        RESTORE,
+        FORCED_ADMISSION
+    }
+}
