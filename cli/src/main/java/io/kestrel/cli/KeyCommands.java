@@ -21,7 +21,7 @@ final class KeyCommands {
     private KeyCommands() {}
 
     abstract static class KeyCommand extends ClusterCommand {
-        @Parameters(index = "0", paramLabel = "SCOPE", description = "trade, read, publish or admin.")
+        @Parameters(index = "0", paramLabel = "SCOPE", description = "trade, read, publish, admin or metrics.")
         private Scope scope;
 
         @Parameters(

@@ -124,6 +124,25 @@ public final class Trader implements AutoCloseable {
         return send(aimed(order(Action.REPLACE, instrument, buy, price, quantity, tif), order));
     }
 
+    /** Gives an order a new price and a new total quantity, which includes what has filled. It keeps its number. */
+    public CompletableFuture<Answer> amend(int instrument, long order, long price, long totalQuantity) {
+        return amend(instrument, order, price, totalQuantity, TimeInForce.GTC);
+    }
+
+    /** With {@link TimeInForce#POST}, the order is cancelled if its new price would cross. */
+    public CompletableFuture<Answer> amend(
+            int instrument, long order, long price, long totalQuantity, TimeInForce tif) {
+        if (tif != TimeInForce.GTC && tif != TimeInForce.POST) {
+            throw new IllegalArgumentException("an amend is GTC or POST, not " + tif);
+        }
+        return send(aimed(order(Action.AMEND, instrument, false, price, totalQuantity, tif), order));
+    }
+
+    /** Cancels the account's orders on every instrument. */
+    public CompletableFuture<Answer> cancelAll() {
+        return cancelAll(0);
+    }
+
     public CompletableFuture<Answer> cancelAll(int instrument) {
         return send(order(Action.CANCEL_ALL, instrument, false, 0, 0, TimeInForce.GTC));
     }

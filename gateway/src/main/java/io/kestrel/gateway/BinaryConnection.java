@@ -11,7 +11,9 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.FirstVersion;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
@@ -25,12 +27,17 @@ final class BinaryConnection implements TraderPort {
     private static final long REASSURE_NS = 250_000_000;
 
     /** Buffers that the connections of a loop share, so that they stay in the cache. */
-    record Scratch(Reader in, Writer out, Request request) {}
+    record Scratch(Reader in, Writer out, Request request, Reader rewritten, Report report) {
+        Scratch() {
+            this(new Reader(), new Writer(), new Request(), new Reader(), new Report());
+        }
+    }
 
     private final Platform platform;
     private final Sessions sessions;
     private final Scratch scratch;
     private final Link link;
+    private final int version;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
     private boolean paused;
@@ -42,6 +49,7 @@ final class BinaryConnection implements TraderPort {
         this.sessions = sessions;
         this.scratch = scratch;
         this.link = link;
+        this.version = link.version();
         sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
@@ -78,13 +86,20 @@ final class BinaryConnection implements TraderPort {
 
     @Override
     public void sendReport(long streamId, Reader report) {
-        Writer frame = reportsFrame(streamId).u8(report.remaining());
-        send(frame.bytes(report.buffer(), report.position(), report.remaining()));
+        Writer frame = reportsFrame(streamId);
+        if (version > 1) {
+            frame.u8(report.remaining()).bytes(report.buffer(), report.position(), report.remaining());
+        } else {
+            Reader copy = scratch.rewritten.wrap(report.buffer(), report.position(), report.remaining());
+            FirstVersion.of(scratch.report.read(copy)).write(frame.beginMessage());
+            frame.endMessage();
+        }
+        send(frame);
     }
 
     @Override
     public void send(TraderMessage message) {
-        send(TraderMessage.CODEC.write(message, scratch.out.clear()));
+        send(TraderMessage.CODEC.write(message, scratch.out.clear(), version));
     }
 
     @Override
@@ -146,7 +161,9 @@ final class BinaryConnection implements TraderPort {
         }
         TraderMessage message = TraderMessage.CODEC.decode(frame);
         if (message instanceof TraderMessage.Query query) {
-            as.query(query.query(), reply -> send(new TraderMessage.Reply(query.call(), reply)));
+            as.query(
+                    query.query(),
+                    reply -> send(new TraderMessage.Reply(query.call(), version > 1 ? reply : FirstVersion.of(reply))));
         } else if (message instanceof TraderMessage.Probe) {
             beat(as);
         } else {

@@ -11,10 +11,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
-import io.kestrel.protocol.Writer;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,8 +28,7 @@ public final class Gateway {
     private final String name;
     private final Sessions sessions;
     private final Predicate<Identity> revoked;
-    private final BinaryConnection.Scratch scratch =
-            new BinaryConnection.Scratch(new Reader(), new Writer(), new Request());
+    private final BinaryConnection.Scratch scratch = new BinaryConnection.Scratch();
     private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
 
     /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
@@ -91,7 +87,7 @@ public final class Gateway {
                 link.send(NodeMessage.CODEC.encode(NodeMessage.Rejected.REVOKED));
                 link.close();
             } else {
-                link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status())));
+                link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status()), link.version()));
             }
         }
 

@@ -26,7 +26,7 @@ public final class Endpoints {
     public static final String REVOKED = "the key is revoked";
 
     private static final String BEARER = "Bearer ";
-    private static final Set<Scope> READERS = Set.of(Scope.READ, Scope.ADMIN);
+    private static final Set<Scope> READERS = Set.of(Scope.METRICS, Scope.READ, Scope.ADMIN);
 
     private final NodeConfig node;
     private final Probes probes;
@@ -89,11 +89,11 @@ public final class Endpoints {
             return "";
         }
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            return "send a read key as a bearer token";
+            return "send a metrics key as a bearer token";
         }
         try {
             Identity caller = keys.verify(authorization.substring(BEARER.length()));
-            return READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a read or admin key";
+            return READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
         } catch (MalformedException e) {
             return String.valueOf(e.getMessage());
         }

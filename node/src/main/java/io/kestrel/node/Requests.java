@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.FirstVersion;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Writer;
@@ -145,15 +148,14 @@ final class Requests {
             DirectBuffer body = Writer.copyOf(call.body());
             parts.proposer().confirm(() -> {
                 session.unansweredBytes -= cost;
-                session.send(
-                        new NodeMessage.Reply(number, parts.host().machine().onQuery(body)));
+                reply(session, number, parts.host().machine().onQuery(body));
             });
         } else {
             propose(
                     session,
                     new LogCommand.Call(call.body()),
                     cost,
-                    applied -> session.send(new NodeMessage.Reply(number, requireNonNull(applied.reply()))));
+                    applied -> reply(session, number, requireNonNull(applied.reply())));
         }
     }
 
@@ -175,6 +177,17 @@ final class Requests {
         } else {
             done.run();
         }
+    }
+
+    /** A machine answers in the newest version. Matching's replies are the same in all. */
+    private void reply(Session session, long call, DirectBuffer body) {
+        boolean first = session.link.version() == 1;
+        if (first && parts.kind().equals("oms")) {
+            body = OmsReply.CODEC.encode(FirstVersion.of(OmsReply.CODEC.decode(body)), 1);
+        } else if (first && parts.kind().equals("bus")) {
+            body = BusCall.Cursors.CODEC.encode(BusCall.Cursors.CODEC.decode(body), 1);
+        }
+        session.send(new NodeMessage.Reply(call, body));
     }
 
     private void submit(Session session, DirectBuffer batch) {

@@ -42,7 +42,9 @@ final class Session {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
             link.close();
         } else {
-            link.send(NodeMessage.CODEC.write(message, out.clear()).view());
+            link.send(NodeMessage.CODEC
+                    .write(message, out.clear(), link.version())
+                    .view());
         }
     }
 

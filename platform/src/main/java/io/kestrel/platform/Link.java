@@ -6,6 +6,9 @@ import org.agrona.DirectBuffer;
 public interface Link {
     int MAX_FRAME_BYTES = 4 << 20;
 
+    /** The newest version of the protocols that links carry. */
+    int VERSION = 2;
+
     /** Copies a frame into the send queue. Does nothing on a link that is not open. */
     void send(DirectBuffer frame, int offset, int length);
 
@@ -21,6 +24,11 @@ public interface Link {
 
     /** Whose key opened this link. */
     Identity identity();
+
+    /** The newest version that both ends speak, known once the link is open. A peer of version 1 rejects later fields. */
+    default int version() {
+        return VERSION;
+    }
 
     /** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
     void close();

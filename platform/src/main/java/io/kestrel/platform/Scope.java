@@ -11,5 +11,7 @@ public enum Scope {
     /** Operate the cluster and move funds. */
     ADMIN,
     /** Be one of the cluster's own processes. */
-    NODE
+    NODE,
+    /** Read metrics over HTTP. It opens no link. */
+    METRICS
 }

@@ -8,6 +8,11 @@ public sealed interface BusCall {
 
     String stream();
 
+    /** Whether a consumer's name is that of a ledger or an order-management group. Only nodes commit those cursors. */
+    static boolean isReserved(String consumer) {
+        return consumer.matches("ledger(-[0-9]+)?|oms-[0-9]+");
+    }
+
     /** Names a consumer, whose cursor starts at the trim point. Registering again changes nothing. */
     @Tag(1)
     record Register(String stream, String consumer) implements BusCall {}

@@ -2,6 +2,7 @@ package io.kestrel.platform.real;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ final class ClientHandshake implements Handshake {
     private final Tools tools;
     private final byte[] hello;
     private byte @Nullable [] welcome;
+    private int version;
 
     ClientHandshake(Key key, Tools tools) {
         this.key = key;
@@ -23,11 +25,16 @@ final class ClientHandshake implements Handshake {
         byte[] name = Keys.nameOf(key).getBytes(StandardCharsets.UTF_8);
         hello = ByteBuffer.allocate(Integer.BYTES + 2 + NONCE_BYTES + name.length)
                 .putInt(MAGIC)
-                .put(OLDEST_VERSION)
-                .put(NEWEST_VERSION)
+                .put((byte) Handshake.oldestVersion(key.identity().scope()))
+                .put((byte) Link.VERSION)
                 .put(tools.nonce())
                 .put(name)
                 .array();
+    }
+
+    @Override
+    public int version() {
+        return version;
     }
 
     @Override
@@ -56,8 +63,9 @@ final class ClientHandshake implements Handshake {
         if (challenge.length != 2 + NONCE_BYTES || challenge[0] != CHALLENGE) {
             throw new MalformedException("the server does not speak Kestrel's protocol");
         }
-        if (challenge[1] < OLDEST_VERSION || challenge[1] > NEWEST_VERSION) {
-            throw new MalformedException("version: the server chose " + challenge[1] + ", which was not offered");
+        version = challenge[1];
+        if (version < Handshake.oldestVersion(key.identity().scope()) || version > Link.VERSION) {
+            throw new MalformedException("version: the server chose " + version + ", which was not offered");
         }
         byte[] secret = Keys.secretOf(key);
         welcome = tools.signed(WELCOME, secret, hello, challenge);

@@ -1,6 +1,7 @@
 package io.kestrel.platform.real;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import java.nio.ByteBuffer;
@@ -28,6 +29,7 @@ final class ServerHandshake implements Handshake {
     private @Nullable Identity claimed;
     private byte[] hello = {};
     private byte[] challenge = {};
+    private int version;
 
     ServerHandshake(Keys keys, Tools tools, Gate gate) {
         this.keys = keys;
@@ -50,6 +52,11 @@ final class ServerHandshake implements Handshake {
     }
 
     @Override
+    public int version() {
+        return version;
+    }
+
+    @Override
     public void refuse(String cause, Consumer<byte[]> out) {
         String brief = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
         out.accept(Handshake.message(REFUSAL, brief.getBytes(StandardCharsets.UTF_8)));
@@ -62,12 +69,16 @@ final class ServerHandshake implements Handshake {
         hello = Handshake.bytesOf(frame);
         int oldest = Byte.toUnsignedInt(hello[Integer.BYTES]);
         int newest = Byte.toUnsignedInt(hello[Integer.BYTES + 1]);
-        int version = Math.min(newest, NEWEST_VERSION);
-        if (version < Math.max(oldest, OLDEST_VERSION)) {
-            throw new MalformedException("version: the client speaks " + oldest + " to " + newest + ", the server "
-                    + OLDEST_VERSION + " to " + NEWEST_VERSION);
-        }
+        version = Math.min(newest, Link.VERSION);
         Identity identity = keys.identify(frame.getStringWithoutLengthUtf8(NAME_OFFSET, hello.length - NAME_OFFSET));
+        int needed = Handshake.oldestVersion(identity.scope());
+        if (version < Math.max(oldest, needed)) {
+            throw new MalformedException("version: the client speaks " + oldest + " to " + newest + ", the server "
+                    + needed + " to " + Link.VERSION);
+        }
+        if (identity.scope() == Scope.METRICS) {
+            throw new MalformedException("a metrics key opens only /metrics");
+        }
         String objection = gate.objection(identity.scope());
         if (objection != null) {
             throw new MalformedException(objection);

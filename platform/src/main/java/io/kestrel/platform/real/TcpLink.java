@@ -36,6 +36,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
     private @Nullable Future<?> deadline;
+    private int version;
     private boolean dialled;
     private boolean known;
     private boolean open;
@@ -106,6 +107,11 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public Identity identity() {
         return requireNonNull(identity);
+    }
+
+    @Override
+    public int version() {
+        return version;
     }
 
     @Override
@@ -209,6 +215,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         Identity proven = requireNonNull(handshake).onFrame(frame, this::write);
         if (proven != null) {
             identity = proven;
+            version = handshake.version();
             handshake = null;
             known = true;
             open = true;

@@ -48,8 +48,36 @@ class HandshakeTest {
     void aClientThatIsTooNewLearnsBothRanges() throws IOException {
         try (RawPeer peer = net.dialRaw()) {
             peer.send(RawPeer.hello(200, 201, KEY));
-            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 200 to 201, the server 1 to 1");
+            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 200 to 201, the server 1 to 2");
         }
+    }
+
+    @Test
+    void bothEndsLearnTheNewestVersionInCommon() throws IOException {
+        assertThat(net.connect(TRADER).awaitOpen().version()).isEqualTo(2);
+        assertThat(server.awaitOpen().version()).isEqualTo(2);
+        try (RawPeer peer = net.dialRaw()) {
+            peer.logIn(KEY, 1, 1);
+
+            assertThat(server.awaitOpen().version()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aNodeOfTheFirstVersionIsRefused() throws IOException {
+        try (RawPeer peer = net.dialRaw()) {
+            peer.send(RawPeer.hello(1, 1, Keys.format(KEYS.issue(new Identity(Scope.NODE, "bus-1-a", 1)))));
+
+            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 1 to 1, the server 2 to 2");
+        }
+    }
+
+    @Test
+    void aMetricsKeyOpensNoLink() {
+        Key key = KEYS.issue(new Identity(Scope.METRICS, "prometheus", 1));
+
+        assertThat(net.connect(key).awaitClose()).isEqualTo("refused: a metrics key opens only /metrics");
+        assertThat(server.heardNothing()).isTrue();
     }
 
     @Test

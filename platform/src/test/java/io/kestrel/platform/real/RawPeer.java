@@ -54,10 +54,14 @@ final class RawPeer implements AutoCloseable {
 
     /** Returns the proof that it sent. */
     byte[] logIn(String key) throws IOException {
-        byte[] hello = hello(1, 9, key);
+        return logIn(key, 9, 2);
+    }
+
+    byte[] logIn(String key, int newest, int expectedVersion) throws IOException {
+        byte[] hello = hello(1, newest, key);
         send(hello);
         byte[] challenge = receive();
-        assertThat(challenge).hasSize(18).startsWith(1, 1);
+        assertThat(challenge).hasSize(18).startsWith(1, expectedVersion);
         byte[] proof = signed(2, key, hello, challenge);
         send(proof);
         assertThat(receive()).isEqualTo(signed(3, key, hello, challenge));
