@@ -60,7 +60,7 @@ public final class Settlement {
 
         Cursor(Platform platform, String stream) {
             List<Member> members = config.members(config.busOf(stream));
-            Key key = Keys.of(Scope.READ, NAME);
+            Key key = Keys.of(Scope.NODE, NAME);
             this.stream = stream;
             read = committed.getOrDefault(stream, Position.START);
             bus = new Caller(platform, members, key);
