@@ -10,15 +10,25 @@ public final class BareBooks {
     public static final int ROW_LONGS = 5;
 
     private final Memory memory = new Memory(0);
+    private final RuleBook ruleBook = new RuleBook(memory);
     private final Batch batch = new Batch();
-    private final Queues queues = new Queues(memory, Tuning.STANDARD);
-    private final Matcher matcher =
-            new Matcher(memory, batch, queues, new Ticker(memory, queues, MemoryOutbox::new), this::consume);
+    private final Queues queues = new Queues(memory, Tuning.STANDARD, ruleBook);
+    private final Matcher matcher = new Matcher(
+            memory,
+            batch,
+            queues,
+            ruleBook,
+            new Ticker(memory, queues, new MemoryOutbox(), MemoryOutbox::new),
+            this::consume);
     private long sequence;
     private long results;
     private long checksum;
 
-    /** Puts a request in the form that {@link #apply} takes. Its instrument must be below 2^24. */
+    public BareBooks() {
+        ruleBook.start(RuleBook.KNOWN);
+    }
+
+    /** Puts a request in the form that {@link #apply} takes. It must not be an amend, and its instrument must be below 2^24. */
     public static void pack(Request request, long[] rows, int row) {
         FlatRequest flat = new FlatRequest();
         flat.set(request);
@@ -85,6 +95,6 @@ public final class BareBooks {
     }
 
     public long stateBytes() {
-        return memory.bytes() + queues.shortcuts.bytes();
+        return memory.bytes() + matcher.cacheBytes();
     }
 }

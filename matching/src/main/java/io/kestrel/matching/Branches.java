@@ -134,6 +134,18 @@ final class Branches extends Slab {
         return right;
     }
 
+    /** Gives one child's children to the child before it. Every key still leads to the same leaf. */
+    void mergeIntoPrevious(int parent, int index) {
+        int left = child(parent, index - 1);
+        int right = child(parent, index);
+        for (int at = 0; at < count(right); at++) {
+            long separator = at == 0 ? separatorBefore(parent, index) : separatorBefore(right, at);
+            insert(left, count(left), separator, child(right, at));
+        }
+        remove(parent, index);
+        free(right);
+    }
+
     /** Of a branch or of minus a leaf. */
     int parent(int node) {
         return node < 0 ? leaves.parent(-node) : getInt(view(node), PARENT);

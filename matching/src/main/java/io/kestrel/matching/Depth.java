@@ -66,15 +66,13 @@ final class Depth {
         if (leaves.isSummed(leaf)) {
             leaves.setSummed(leaf, false);
             leafTotals.set(leaf, 0);
-            for (int branch = leaves.parent(leaf); branchTotals.get(branch) != 0; branch = branches.parent(branch)) {
-                branchTotals.set(branch, 0);
-            }
+            forgetBranch(leaves.parent(leaf));
         }
     }
 
-    /** Call it for a root that is freed while its child stays. */
-    void forgetRoot(int branch) {
-        if (branchTotals.get(branch) != 0) {
+    /** Call it before a branch gains or loses children that stay in the tree. */
+    void forgetBranch(int from) {
+        for (int branch = from; branchTotals.get(branch) != 0; branch = branches.parent(branch)) {
             branchTotals.set(branch, 0);
         }
     }

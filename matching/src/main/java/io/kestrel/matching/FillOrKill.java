@@ -13,6 +13,9 @@ final class FillOrKill {
 
     private static final int REMEMBERED_BLOCKERS = 64;
 
+    /** A search that lasts longer goes to {@link OwnQueues}. */
+    private static final int SEARCH_TURNS = 16;
+
     enum Verdict {
         FILL,
         KILL,
@@ -24,6 +27,7 @@ final class FillOrKill {
     private final Orders orders;
     private final Leaves leaves;
     private final Owners owners;
+    private final RuleBook ruleBook;
 
     /** By owner's hash, the own order that last stood in the way. Only a hint: it is checked before use. */
     private final LongArray blockers;
@@ -38,7 +42,10 @@ final class FillOrKill {
     /** The next of the account's orders to check, while a search is paused. */
     private int own;
 
-    FillOrKill(Memory memory, Queues queues, Owners owners) {
+    private int turnsLeft;
+
+    FillOrKill(Memory memory, Queues queues, Owners owners, RuleBook ruleBook) {
+        this.ruleBook = ruleBook;
         this.queues = queues;
         this.owners = owners;
         orders = queues.orders;
@@ -65,6 +72,8 @@ final class FillOrKill {
                 return Verdict.KILL;
             }
             own = owners.newestInRing(owners.oldest(account, book));
+            // Which blocker is remembered is part of the digest, so the first rules search to the end.
+            turnsLeft = ruleBook.isFirst() ? Integer.MAX_VALUE : SEARCH_TURNS;
         }
         int blocker = findBlocker(owners.oldest(account, book));
         if (blocker == Orders.NONE && own != Orders.NONE) {
@@ -90,11 +99,15 @@ final class FillOrKill {
     /** Searches the account's orders and the book by turns, so the shorter of the two sets the cost. */
     private int findBlocker(int oldest) {
         while (own != Orders.NONE) {
+            if (turnsLeft == 0) {
+                return lookUpBlocker(oldest);
+            }
             boolean blocked = blocks(own);
             if (queues.effort.isSpent()) {
                 break;
             }
             queues.effort.spend(Leaves.SLOTS);
+            turnsLeft--;
             int met = blocked ? own : own == oldest ? Orders.NONE : walkLeaf();
             if (met != Orders.NONE) {
                 return met;
@@ -102,6 +115,19 @@ final class FillOrKill {
             own = own == oldest || leaf == Queues.NO_LEAF ? Orders.NONE : orders.older(own);
         }
         return Orders.NONE;
+    }
+
+    private int lookUpBlocker(int oldest) {
+        if (!owners.ownQueues.addRing(oldest)) {
+            return Orders.NONE;
+        }
+        int first = owners.ownQueues.first(account, side);
+        boolean blocked = blocks(first);
+        if (queues.effort.isSpent()) {
+            return Orders.NONE;
+        }
+        own = Orders.NONE;
+        return blocked ? first : Orders.NONE;
     }
 
     private boolean blocks(int order) {

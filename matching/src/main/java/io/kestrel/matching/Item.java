@@ -39,6 +39,18 @@ final class Item extends FlatRequest {
         head += NEW - action();
     }
 
+    /** For an amend that has taken its target out of the book, to enter it again under its own number. */
+    void becomeTarget(int targetSide, long open, int ownPile) {
+        makeNew();
+        number = target;
+        quantity = open;
+        side = targetSide;
+        key = Books.key(side, price);
+        bucket = targetBucket;
+        pile = ownPile;
+        node = Queues.NO_LEAF;
+    }
+
     /** For an order that is to trade what it can, and not rest. */
     void makeImmediate() {
         head += (IOC - tif()) << 3;

@@ -21,6 +21,7 @@ final class Matcher {
     private final ReadAhead readAhead;
     private final ClosedOrders closed;
     private final FillOrKill fillOrKill;
+    private final RuleBook ruleBook;
     private final Ticker ticker;
     private final Consumer<Result> results;
 
@@ -28,8 +29,10 @@ final class Matcher {
     private final Result filled = result(Result.Kind.FILL);
     private final Result cancelled = result(Result.Kind.CANCELLED);
     private final Result reduced = result(Result.Kind.REDUCED);
+    private final Result amended = result(Result.Kind.AMENDED);
     private final Result missed = result(Result.Kind.MISSED);
 
+    private long resultTimeMs;
     private int current;
     private boolean watched;
 
@@ -37,7 +40,8 @@ final class Matcher {
     private int nextOwned;
     private int lastOwned;
 
-    Matcher(Memory memory, Batch batch, Queues queues, Ticker ticker, Consumer<Result> results) {
+    Matcher(Memory memory, Batch batch, Queues queues, RuleBook ruleBook, Ticker ticker, Consumer<Result> results) {
+        this.ruleBook = ruleBook;
         this.batch = batch;
         this.queues = queues;
         this.ticker = ticker;
@@ -45,11 +49,11 @@ final class Matcher {
         books = queues.books;
         orders = queues.orders;
         index = new OrderIndex(memory, orders);
-        owners = new Owners(memory, orders, effort);
+        owners = new Owners(memory, queues);
         lookAhead = new LookAhead(batch, queues, index, owners);
         readAhead = new ReadAhead(queues, owners);
         closed = new ClosedOrders(orders, index, queues.lines);
-        fillOrKill = new FillOrKill(memory, queues, owners);
+        fillOrKill = new FillOrKill(memory, queues, owners, ruleBook);
         this.results = results;
     }
 
@@ -57,6 +61,17 @@ final class Matcher {
         Result result = new Result();
         result.kind = kind;
         return result;
+    }
+
+    /** The time of the log entry that the next batches come from. */
+    void setTime(long timeMs) {
+        ticker.setTime(timeMs);
+        resultTimeMs = ruleBook.isFirst() ? 0 : timeMs;
+    }
+
+    /** The memory that is no part of the replicated state. */
+    long cacheBytes() {
+        return queues.shortcuts.bytes() + owners.ownQueues.bytes();
     }
 
     /** Starts on the batch, which has just been filled. */
@@ -89,7 +104,7 @@ final class Matcher {
             }
             if (!(item.action() == Item.NEW
                     ? enter(item)
-                    : item.action() == Item.CANCEL ? cancel(item) : amend(item))) {
+                    : item.action() == Item.CANCEL ? cancel(item) : change(item))) {
                 current = at;
                 return false;
             }
@@ -104,10 +119,14 @@ final class Matcher {
         return true;
     }
 
-    private boolean amend(Item item) {
+    private boolean change(Item item) {
         if (item.action() == Item.CANCEL_ALL) {
             return cancelAll(item);
         }
+        return item.action() == Item.AMEND ? amend(item) : reduceOrReplace(item);
+    }
+
+    private boolean reduceOrReplace(Item item) {
         boolean replaces = item.action() == Item.REPLACE;
         if (item.quantity <= 0 || (replaces && item.price <= 0)) {
             return miss(item);
@@ -117,14 +136,47 @@ final class Matcher {
         }
         int order = item.order;
         if (!replaces && item.quantity < orders.quantity(order)) {
-            show(BookChange.Kind.REMOVED, order, item.quantity);
-            queues.reduce(order, item.quantity);
+            takeOff(order, item.quantity);
             emit(reduced, item, item.target, item.quantity);
             return true;
         }
         cancelTarget(item);
         item.makeNew();
         return !replaces || enter(item);
+    }
+
+    private boolean amend(Item item) {
+        if (item.quantity <= 0 || item.price <= 0 || item.totalBefore <= 0) {
+            return miss(item);
+        }
+        if (!findTarget(item)) {
+            return true;
+        }
+        int order = item.order;
+        long openBefore = orders.quantity(order);
+        long open = item.quantity - Math.max(0, item.totalBefore - openBefore);
+        if (open <= 0) {
+            cancelTarget(item);
+            return true;
+        }
+        amended.price = item.price;
+        amended.open = open;
+        emit(amended, item, item.target, Math.max(0, openBefore - open));
+        int side = orders.side(order);
+        if (open > openBefore || Books.key(side, item.price) != queues.keyOf(order)) {
+            removeTarget(item);
+            item.becomeTarget(side, open, Owners.pile(item.account, item.book(), owners.piles()));
+            return enter(item);
+        }
+        if (open < openBefore) {
+            takeOff(order, openBefore - open);
+        }
+        return true;
+    }
+
+    private void takeOff(int order, long lots) {
+        show(BookChange.Kind.REMOVED, order, lots);
+        queues.reduce(order, lots);
     }
 
     /** Whether the target is open on this instrument. Otherwise the request has missed. */
@@ -143,19 +195,25 @@ final class Matcher {
     }
 
     private void cancelTarget(Item item) {
-        int order = item.order;
-        long record = orders.edit(order);
-        withdraw(item, order, record, item.target);
-        index.remove(item.targetBucket, item.previous, record);
-        orders.release(order, record);
+        emit(cancelled, item, item.target, removeTarget(item));
     }
 
-    private void withdraw(Item item, int order, long record, long request) {
+    /** Returns the lots that were open. */
+    private long removeTarget(Item item) {
+        int order = item.order;
+        long record = orders.edit(order);
+        long lots = withdraw(order, record);
+        index.remove(item.targetBucket, item.previous, record);
+        orders.release(order, record);
+        return lots;
+    }
+
+    private long withdraw(int order, long record) {
         long lots = orders.quantityAt(record);
         show(BookChange.Kind.REMOVED, order, lots);
         owners.remove(order, record);
         queues.remove(record);
-        emit(cancelled, item, request, lots);
+        return lots;
     }
 
     private boolean cancelAll(Item item) {
@@ -177,7 +235,7 @@ final class Matcher {
                 readAhead.ring(order, lastOwned);
             }
             if (orders.account(order) == item.account && orders.book(order) == item.book()) {
-                withdraw(item, order, orders.edit(order), orders.request(order));
+                emit(cancelled, item, orders.request(order), withdraw(order, orders.edit(order)));
                 closed.add(order);
             }
         }
@@ -259,7 +317,9 @@ final class Matcher {
         filled.makerRequest = orders.request(maker);
         filled.price = price;
         emit(filled, taker, taker.number, lots);
-        show(BookChange.Kind.TRADED, maker, lots);
+        if (watched) {
+            ticker.writeTrade(filled, maker);
+        }
         if (lots == offered) {
             owners.remove(maker, record);
             queues.takeOut(record);
@@ -275,6 +335,7 @@ final class Matcher {
         result.account = item.account;
         result.request = request;
         result.quantity = quantity;
+        result.timeMs = resultTimeMs;
         results.accept(result);
     }
 

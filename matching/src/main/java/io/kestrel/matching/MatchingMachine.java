@@ -22,6 +22,15 @@ import org.agrona.DirectBuffer;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
+    /**
+     * What one resting order can cost: 260 bytes with wide numbers and a leaf to itself, 9/8 of that again while a snapshot
+     * waits for the disk, and 72 in {@link OwnQueues}. Most cost 64.
+     */
+    public static final long WORST_BYTES_PER_ORDER = 640;
+
+    /** With a leaf to each, this many fill the largest array. */
+    public static final long MAX_ORDERS = 60_000_000;
+
     private static final int LAYOUT_VERSION = 6;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
@@ -46,13 +55,13 @@ public final class MatchingMachine implements Machine {
 
     MatchingMachine(int group, Outboxes outboxes, Tuning tuning) {
         sliceOrders = tuning.sliceOrders();
-        queues = new Queues(memory, tuning);
+        queues = new Queues(memory, tuning, ruleBook);
         this.group = group;
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
-        ticker = new Ticker(memory, queues, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, batch, queues, ticker, addresser::write);
+        ticker = new Ticker(memory, queues, results, () -> outboxes.named(Streams.book(group)));
+        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, addresser::write);
     }
 
     @Override
@@ -75,7 +84,7 @@ public final class MatchingMachine implements Machine {
             Receipt.CODEC.write(new Receipt(sender.omsGroup, first, (int) block.count()), sender.receipts.begin());
             sender.receipts.end();
             addresser.beginBlock(sender.omsGroup);
-            ticker.setTime(timeMs);
+            matcher.setTime(timeMs);
             decoder.wrap(block.messages(), first);
             resume();
         }
@@ -137,6 +146,11 @@ public final class MatchingMachine implements Machine {
     }
 
     @Override
+    public void startRules(int version, long timeMs) {
+        ruleBook.start(version);
+    }
+
+    @Override
     public void startGeneration(long generation) {
         lastSequence.set(0, Generations.carry(lastSequence.get(0), generation));
     }
@@ -163,6 +177,6 @@ public final class MatchingMachine implements Machine {
 
     /** The memory that the books, their indexes and their free records occupy. */
     public long stateBytes() {
-        return memory.bytes() + queues.shortcuts.bytes();
+        return memory.bytes() + matcher.cacheBytes();
     }
 }

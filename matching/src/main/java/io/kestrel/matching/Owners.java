@@ -19,6 +19,8 @@ final class Owners extends Heads {
     /** Heads before the first table. Like no order, head zero takes the stores that belong nowhere. */
     private static final int SPARE = 2;
 
+    final OwnQueues ownQueues;
+
     private final Orders orders;
     private final Effort effort;
 
@@ -29,10 +31,11 @@ final class Owners extends Heads {
     private int sorting;
     private boolean rising;
 
-    Owners(Memory memory, Orders orders, Effort effort) {
+    Owners(Memory memory, Queues queues) {
         super(memory, SPARE + FIRST_PILES);
-        this.orders = orders;
-        this.effort = effort;
+        orders = queues.orders;
+        effort = queues.effort;
+        ownQueues = new OwnQueues(queues);
         rings = new HashIndex(memory);
     }
 
@@ -87,6 +90,7 @@ final class Owners extends Heads {
     }
 
     private void leaveRing(int order, int newer) {
+        ownQueues.remove(order);
         int hash = hash(orders.account(order), orders.book(order));
         if (newer == order) {
             rings.remove(hash, order);

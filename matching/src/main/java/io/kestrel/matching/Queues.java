@@ -29,11 +29,13 @@ final class Queues {
     final Effort effort = new Effort();
     final Prefetcher lines = new Prefetcher(8 * Batch.CAPACITY);
 
+    private final RuleBook ruleBook;
     private final int[] thin = new int[Batch.CAPACITY];
     private int thinCount;
     private int stamp;
 
-    Queues(Memory memory, Tuning tuning) {
+    Queues(Memory memory, Tuning tuning, RuleBook ruleBook) {
+        this.ruleBook = ruleBook;
         shortcuts = new Shortcuts(tuning.shortcutOrders());
         books = new Books(memory);
         orders = new Orders(memory);
@@ -54,6 +56,12 @@ final class Queues {
             node = branches.childFor(node, key);
         }
         return -node;
+    }
+
+    /** Of an order that is in a book. */
+    long keyOf(int order) {
+        int place = orders.place(order);
+        return leaves.key(Leaves.leafAt(place), leaves.rankAt(place));
     }
 
     int nextLeaf(int leaf) {
@@ -230,7 +238,7 @@ final class Queues {
         return true;
     }
 
-    /** Branches are never merged. One goes with its last child, or when it is a root with a single child. */
+    /** A branch goes with its last child, when it is merged, or when it is a root with a single child. */
     private void dropLeaf(int leaf) {
         int side = leaves.side(leaf);
         int node = -leaf;
@@ -248,14 +256,50 @@ final class Queues {
             return;
         }
         branches.remove(parent, branches.indexOf(parent, node));
+        // The first rules left thin branches, and their number is part of the digest.
+        if (!ruleBook.isFirst()) {
+            mergeThinBranch(parent);
+        }
         for (int root = books.root(side); root > 0 && branches.count(root) == 1; root = books.root(side)) {
             books.setRoot(side, branches.child(root, 0));
             branches.setParent(branches.child(root, 0), Branches.NONE);
-            depth.forgetRoot(root);
+            depth.forgetBranch(root);
             branches.free(root);
         }
         if (books.front(side) == leaf) {
             books.setFront(side, firstLeafUnder(books.root(side)));
         }
+    }
+
+    /** Otherwise cancels could leave a chain of branches above every leaf, and no size an order would bound the book. */
+    private void mergeThinBranch(int branch) {
+        int parent = branches.parent(branch);
+        if (parent == Branches.NONE || branches.count(branch) > Branches.FANOUT / 2) {
+            return;
+        }
+        int index = branches.indexOf(parent, branch);
+        if (mergeBranches(parent, index) || mergeBranches(parent, index + 1)) {
+            mergeThinBranch(parent);
+        }
+    }
+
+    /** Merges a child into the one before it, if both exist and they fit with room to spare. */
+    private boolean mergeBranches(int parent, int index) {
+        if (index == 0 || index == branches.count(parent)) {
+            return false;
+        }
+        int left = branches.child(parent, index - 1);
+        int right = branches.child(parent, index);
+        int junction = branches.count(left);
+        if (junction + branches.count(right) > Branches.FANOUT * 3 / 4) {
+            return false;
+        }
+        depth.forgetBranch(left);
+        depth.forgetBranch(right);
+        branches.mergeIntoPrevious(parent, index);
+        if (branches.child(left, 0) > 0) {
+            mergeBranches(left, junction);
+        }
+        return true;
     }
 }

@@ -46,12 +46,13 @@ public final class ReferenceMatcher {
         final long price;
         final long sequence;
         long open;
+        long filled;
 
-        Order(Request request, long sequence) {
-            id = new OrderId(request.instrument, request.account, request.number);
-            buy = request.buy;
-            price = request.price;
-            open = request.quantity;
+        Order(OrderId id, boolean buy, long price, long open, long sequence) {
+            this.id = id;
+            this.buy = buy;
+            this.price = price;
+            this.open = open;
             this.sequence = sequence;
         }
     }
@@ -73,6 +74,8 @@ public final class ReferenceMatcher {
             List.copyOf(ownedBy(request.instrument, request.account)).forEach(this::cancel);
         } else if (target == null) {
             emit(Result.Kind.MISSED, new OrderId(request.instrument, request.account, request.number), 0);
+        } else if (request.action == Action.AMEND && request.quantity > target.filled) {
+            amend(target, request);
         } else if (request.action == Action.REDUCE && request.quantity < target.open) {
             target.open -= request.quantity;
             emit(Result.Kind.REDUCED, target.id, request.quantity);
@@ -95,6 +98,12 @@ public final class ReferenceMatcher {
         return order == null ? 0 : order.open;
     }
 
+    /** An open order's lots, fills included, or 0. */
+    public long totalQuantity(int instrument, int account, long request) {
+        Order order = open.get(new OrderId(instrument, account, request));
+        return order == null ? 0 : order.open + order.filled;
+    }
+
     /** The open lots at each price of one side. */
     public Map<Long, BigInteger> levels(int instrument, boolean buy) {
         Map<Long, BigInteger> levels = new HashMap<>();
@@ -103,10 +112,30 @@ public final class ReferenceMatcher {
         return levels;
     }
 
+    /** It counts the fills itself, and so also checks the total that order management gives the real books. */
+    private void amend(Order order, Request request) {
+        long lots = request.quantity - order.filled;
+        Result amended = emit(Result.Kind.AMENDED, order.id, Math.max(0, order.open - lots));
+        amended.price = request.price;
+        amended.open = lots;
+        if (request.price == order.price && lots <= order.open) {
+            order.open = lots;
+        } else {
+            remove(order);
+            Order moved = new Order(order.id, order.buy, request.price, lots, sequence);
+            moved.filled = order.filled;
+            enter(moved, request.tif);
+        }
+    }
+
     private void enter(Request request) {
-        Order taker = new Order(request, sequence);
-        NavigableSet<Order> makers = side(request.instrument, !request.buy);
-        boolean mayTrade = request.tif == TimeInForce.FOK ? canFill(taker, makers) : request.tif != TimeInForce.POST;
+        OrderId id = new OrderId(request.instrument, request.account, request.number);
+        enter(new Order(id, request.buy, request.price, request.quantity, sequence), request.tif);
+    }
+
+    private void enter(Order taker, TimeInForce tif) {
+        NavigableSet<Order> makers = side(taker.id.instrument, !taker.buy);
+        boolean mayTrade = tif == TimeInForce.FOK ? canFill(taker, makers) : tif != TimeInForce.POST;
         while (mayTrade && taker.open > 0 && !makers.isEmpty() && trades(taker, makers.first())) {
             fill(taker, makers.first());
         }
@@ -114,12 +143,12 @@ public final class ReferenceMatcher {
             return;
         }
         boolean crossed = !makers.isEmpty() && crosses(taker, makers.first());
-        if (crossed || request.tif == TimeInForce.IOC || request.tif == TimeInForce.FOK) {
+        if (crossed || tif == TimeInForce.IOC || tif == TimeInForce.FOK) {
             emit(Result.Kind.CANCELLED, taker.id, taker.open);
         } else {
             open.put(taker.id, taker);
-            side(request.instrument, request.buy).add(taker);
-            ownedBy(request.instrument, request.account).add(taker);
+            side(taker.id.instrument, taker.buy).add(taker);
+            ownedBy(taker.id.instrument, taker.id.account).add(taker);
         }
     }
 
@@ -153,6 +182,8 @@ public final class ReferenceMatcher {
         fill.price = maker.price;
         taker.open -= fill.quantity;
         maker.open -= fill.quantity;
+        taker.filled += fill.quantity;
+        maker.filled += fill.quantity;
         if (maker.open == 0) {
             remove(maker);
         }

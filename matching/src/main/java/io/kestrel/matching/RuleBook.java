@@ -9,8 +9,11 @@ import org.agrona.DirectBuffer;
 
 /** Which version of the matching rules is in force. It changes only through the log, so at one place on all replicas. */
 final class RuleBook {
-    /** Raise it with any change to the results of some request, and keep the old behaviour for lower versions. */
-    static final int KNOWN = 1;
+    /**
+     * Raise it with any change to the results of some request, and keep the old behaviour for lower versions. Version 2
+     * gives results their time.
+     */
+    static final int KNOWN = 2;
 
     private final LongArray started;
 
@@ -32,6 +35,10 @@ final class RuleBook {
 
     Rules rules() {
         return new Rules(KNOWN, (int) Math.max(1, started.get(0)));
+    }
+
+    boolean isFirst() {
+        return started.get(0) <= 1;
     }
 
     /** The version never falls. */

@@ -5,6 +5,8 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.stream.Outbox;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Ticker {
     private final Queues queues;
     private final Levels levels;
+    private final Outbox results;
     private final Supplier<Outbox> stream;
     /** For each book, the log's time at which its watch runs out, or zero. */
     private final LongArray watchedUntilMs;
@@ -26,7 +29,8 @@ final class Ticker {
     private long timeMs;
 
     /** The stream is not made until a book is watched. */
-    Ticker(Memory memory, Queues queues, Supplier<Outbox> stream) {
+    Ticker(Memory memory, Queues queues, Outbox results, Supplier<Outbox> stream) {
+        this.results = results;
         this.queues = queues;
         levels = new Levels(queues);
         this.stream = stream;
@@ -82,9 +86,15 @@ final class Ticker {
     /** Call it while the order is in the book. */
     void write(BookChange.Kind kind, int order, long lots) {
         int side = queues.orders.side(order);
-        int place = queues.orders.place(order);
-        long key = queues.leaves.key(Leaves.leafAt(place), queues.leaves.rankAt(place));
-        write(kind, Books.isBuy(side), Books.price(side, key), lots);
+        write(kind, Books.isBuy(side), Books.price(side, queues.keyOf(order)), lots);
+    }
+
+    /** For the result that has just been written. */
+    void writeTrade(Result fill, int maker) {
+        change.timeMs = fill.timeMs;
+        change.resultId = results.lastId();
+        change.generation = TradeId.generationOf(change.resultId, fill.sequence, fill.timeMs);
+        write(BookChange.Kind.TRADED, maker, fill.quantity);
     }
 
     BookCall.Page levels(BookCall.GetLevels query) {

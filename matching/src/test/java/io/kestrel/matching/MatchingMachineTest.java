@@ -14,6 +14,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,10 +60,111 @@ class MatchingMachineTest {
     void aReduceKeepsItsPlaceAndAReplaceLosesIt() {
         venue.trade(sell(1, GTC, 100, 5), sell(2, GTC, 100, 5), sell(3, GTC, 100, 5));
 
-        assertThat(venue.trade(amend(Action.REPLACE, 1, 1, 1), amend(Action.REDUCE, 2, 1, 4), buy(4, IOC, 100, 1)))
+        assertThat(venue.trade(change(Action.REPLACE, 1, 1, 1), change(Action.REDUCE, 2, 1, 4), buy(4, IOC, 100, 1)))
                 .containsExactly("#4 i1 CANCELLED 1/1 x5", "#5 i1 REDUCED 2/1 x4", "#6 i1 FILL 4/1 x1 from 2/1 @100");
-        assertThat(venue.trade(amend(Action.REDUCE, 3, 1, 9), amend(Action.REPLACE, 3, 1, 1)))
+        assertThat(venue.trade(change(Action.REDUCE, 3, 1, 9), change(Action.REPLACE, 3, 1, 1)))
                 .containsExactly("#7 i1 CANCELLED 3/1 x5", "#8 i1 MISSED 3/3 x0");
+    }
+
+    @Test
+    void anAmendCountsFillsAndKeepsItsPlaceOnlyIfItAsksForNoMore() {
+        venue.trade(sell(1, GTC, 100, 10), sell(2, GTC, 100, 10), buy(3, IOC, 100, 4));
+
+        assertThat(venue.trade(amend(1, 1, GTC, 100, 9), buy(3, IOC, 100, 1)))
+                .containsExactly("#4 i1 AMENDED 1/1 x1 leaves 5 @100", "#5 i1 FILL 3/2 x1 from 1/1 @100");
+        assertThat(venue.trade(amend(1, 1, GTC, 100, 10), buy(3, IOC, 100, 1)))
+                .containsExactly("#6 i1 AMENDED 1/1 x0 leaves 5 @100", "#7 i1 FILL 3/3 x1 from 2/1 @100");
+        assertThat(venue.trade(amend(1, 1, GTC, 101, 5), amend(1, 1, GTC, 101, 20)))
+                .containsExactly("#8 i1 CANCELLED 1/1 x5", "#9 i1 MISSED 1/5 x0");
+    }
+
+    @Test
+    void anAmendThatCrossesTradesUnderTheOrdersOwnNumber() {
+        venue.trade(sell(1, GTC, 105, 10), sell(1, GTC, 106, 10), buy(2, GTC, 100, 3));
+
+        assertThat(venue.trade(amend(1, 2, POST, 100, 10), amend(1, 1, GTC, 99, 8), change(Action.CANCEL, 1, 1, 0)))
+                .containsExactly(
+                        "#4 i1 AMENDED 1/2 x0 leaves 10 @100",
+                        "#4 i1 CANCELLED 1/2 x10",
+                        "#5 i1 AMENDED 1/1 x2 leaves 8 @99",
+                        "#5 i1 FILL 1/1 x3 to 2/1 @100",
+                        "#6 i1 CANCELLED 1/1 x5");
+    }
+
+    @Test
+    void resultsHaveTheirEntrysTimeFromTheSecondRules() {
+        Venue old = new Venue(1);
+        old.machine.onBlock("orders-1-1", Venue.block(List.of(buy(1, IOC, 1, 1))), 1000);
+        old.machine.startRules(2, 1500);
+        old.machine.onBlock("orders-1-1", Venue.block(List.of(buy(1, IOC, 1, 1))), 2000);
+
+        assertThat(old.drain("results-1", message -> new Result().read(message).timeMs))
+                .containsExactly(0L, 2000L);
+    }
+
+    /** Its own order, far back and older than thousands of others, is all that stops each. */
+    @Test
+    void aFillOrKillThatIsBlockedAgainVisitsFewOrders() {
+        int lots = 20_000;
+        venue.trade(Stream.generate(() -> sell(1, GTC, 98, 1)).limit(100).toList());
+        venue.trade(
+                Stream.generate(() -> sell(1, GTC, 100, 1)).limit(lots - 100).toList());
+        venue.trade(sell(2, GTC, 100, 1), sell(1, GTC, 100, 1));
+        venue.trade(Stream.generate(() -> buy(2, GTC, 1, 1)).limit(lots).toList());
+        venue.trade(buy(2, FOK, 100, lots + 1));
+
+        for (int round = 0; round < 20; round++) {
+            // A nearer order of its own takes the place of the remembered one, and goes again.
+            Request nearer = sell(2, GTC, 99, 1);
+            venue.trade(nearer, buy(2, FOK, 100, 200), change(Action.CANCEL, 2, nearer.number, 0));
+            venue.pauses = 0;
+            assertThat(venue.trade(buy(2, FOK, 100, lots + 1))).hasSize(1);
+            assertThat(venue.pauses).isLessThan(20);
+        }
+        assertThat(venue.trade(buy(2, FOK, 100, lots))).hasSize(lots);
+    }
+
+    @Test
+    void fillOrKillsOfLargeOwnersAreExactAsTheirOrdersComeAndGo() {
+        SplittableRandom random = new SplittableRandom(2);
+        for (int round = 0; round < 400; round++) {
+            int account = 2 + random.nextInt(3);
+            venue.trade(Stream.generate(() -> sell(1, GTC, random.nextInt(100, 104), 1))
+                    .limit(300)
+                    .toList());
+            venue.trade(sell(account, GTC, random.nextInt(101, 106), 1));
+            long own = lastNumbers.getOrDefault(account, 0L);
+            venue.trade(Stream.generate(() -> buy(account, GTC, 1, 1)).limit(20).toList());
+            venue.trade(buy(account, FOK, 110, 1 + random.nextInt(1500)));
+            if (random.nextInt(3) == 0) {
+                venue.trade(amend(account, own, GTC, random.nextInt(101, 106), 2));
+            } else if (random.nextInt(20) == 0) {
+                venue.trade(change(Action.CANCEL_ALL, account, 0, 0));
+            }
+        }
+    }
+
+    /** Each order has a leaf to itself, and the cancels leave one of them under each branch of the lowest two levels. */
+    @Test
+    void aBookThatIsThinnedAgainAndAgainStaysWithinItsBytesAnOrder() {
+        int kept = 0;
+        long warmBytes = 0;
+        for (int round = 0; round < 60; round++) {
+            List<Request> orders = new ArrayList<>();
+            for (long at = round * 6400L; orders.size() < 6400; at++) {
+                orders.add(sell(1, GTC, (at + 1) << 32, 1));
+            }
+            venue.trade(orders);
+            venue.trade(orders.stream()
+                    .filter(order -> (order.price >> 32) % 64 != 0)
+                    .map(order -> change(Action.CANCEL, 1, order.number, 0))
+                    .toList());
+            kept += 100;
+            warmBytes = round == 0 ? venue.machine.stateBytes() : warmBytes;
+        }
+
+        assertThat(venue.machine.stateBytes() - warmBytes).isLessThan(kept * MatchingMachine.WORST_BYTES_PER_ORDER / 2);
+        assertThat(venue.trade(buy(2, FOK, MAX, kept))).hasSize(kept);
     }
 
     @Test
@@ -71,7 +173,7 @@ class MatchingMachineTest {
         elsewhere.instrument = 2;
         venue.trade(elsewhere, sell(1, GTC, 105, 2), buy(1, GTC, 90, 3), sell(2, GTC, 100, 4), sell(1, GTC, 101, 5));
 
-        assertThat(venue.trade(amend(Action.CANCEL_ALL, 1, 0, 0), amend(Action.CANCEL, 1, 1, 0)))
+        assertThat(venue.trade(change(Action.CANCEL_ALL, 1, 0, 0), change(Action.CANCEL, 1, 1, 0)))
                 .containsExactly(
                         "#6 i1 CANCELLED 1/2 x2",
                         "#6 i1 CANCELLED 1/3 x3",
@@ -99,7 +201,7 @@ class MatchingMachineTest {
 
             venue.trade(sell(1, GTC, random.nextInt(1, 20), 1), sell(2, GTC, 20, 9), sell(1, GTC, 20, 9));
             assertThat(venue.trade(buy(2, FOK, 20, 2L * others + 2))).hasSize(1);
-            venue.trade(amend(Action.REDUCE, 1, lastNumbers.getOrDefault(1, 0L) - 2 - random.nextInt(others), 1));
+            venue.trade(change(Action.REDUCE, 1, lastNumbers.getOrDefault(1, 0L) - 2 - random.nextInt(others), 1));
             assertThat(venue.trade(buy(2, FOK, 20, 2L * others + 1), buy(2, FOK, 19, 2L * others + 1)))
                     .hasSize(2);
 
@@ -173,8 +275,15 @@ class MatchingMachineTest {
         return request;
     }
 
+    private Request amend(int account, long target, TimeInForce tif, long price, long total) {
+        Request request = change(Action.AMEND, account, target, total);
+        request.tif = tif;
+        request.price = price;
+        return request;
+    }
+
     /** A replace enters a sell at 100. */
-    private Request amend(Action action, int account, long target, long quantity) {
+    private Request change(Action action, int account, long target, long quantity) {
         Request request = sell(account, GTC, 100, quantity);
         request.action = action;
         request.target = target;

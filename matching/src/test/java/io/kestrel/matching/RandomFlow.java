@@ -57,13 +57,19 @@ final class RandomFlow {
         if (!passive && kind == 0) {
             request.action = Action.CANCEL_ALL;
         } else if (!passive && kind < 75 && !entered.isEmpty()) {
-            aim(request, kind < 50 ? Action.CANCEL : kind < 62 ? Action.REDUCE : Action.REPLACE);
+            aim(
+                    request,
+                    kind < 40 ? Action.CANCEL : kind < 50 ? Action.REDUCE : kind < 62 ? Action.REPLACE : Action.AMEND);
         }
         request.number = lastNumbers.merge(request.account, firstNumber + 1, (last, first) -> last + 1);
         request.quantity = 1 + random.nextLong(maxLots);
         if (request.entersOrder()) {
+            request.buy = random.nextBoolean();
             price(request, passive);
             entered.add(request);
+        } else if (request.action == Action.AMEND && random.nextBoolean()) {
+            price(request, random.nextBoolean());
+            request.tif = random.nextInt(4) == 0 ? TimeInForce.POST : TimeInForce.GTC;
         }
         return request;
     }
@@ -71,15 +77,18 @@ final class RandomFlow {
     private void aim(Request request, Action action) {
         int reach = (int) Math.min(entered.size(), oneOf(30, Integer.MAX_VALUE));
         int at = entered.size() - 1 - random.nextInt(reach);
-        Request target = action == Action.REDUCE || random.nextInt(10) == 0 ? entered.get(at) : entered.remove(at);
+        Request target = action == Action.REDUCE || action == Action.AMEND || random.nextInt(10) == 0
+                ? entered.get(at)
+                : entered.remove(at);
         request.action = action;
         request.target = target.number;
+        request.buy = target.buy;
+        request.price = target.price;
         request.account = random.nextInt(30) == 0 ? request.account : target.account;
         request.instrument = random.nextInt(30) == 0 ? request.instrument : target.instrument;
     }
 
     private void price(Request request, boolean passive) {
-        request.buy = random.nextBoolean();
         request.tif = passive ? TimeInForce.GTC : TIFS.get(random.nextInt(TIFS.size()));
         long behind = passive ? 1 + random.nextLong(priceSpread) : random.nextLong(-priceSpread, priceSpread / 4 + 1);
         request.price = request.buy ? midPrice - behind : midPrice + behind;

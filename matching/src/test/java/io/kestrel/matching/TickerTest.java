@@ -104,6 +104,22 @@ class TickerTest {
     }
 
     @Example
+    void aTradeHasItsFillsTimeAndId() {
+        watch(1, 1000);
+        venue.machine.startGeneration(3);
+        Request sell = bid(1);
+        sell.account = 2;
+        sell.buy = false;
+        sell.quantity = 2;
+        venue.machine.onBlock("orders-1-1", Venue.block(List.of(bid(1), bid(2), sell)), 1234);
+
+        assertThat(changes())
+                .filteredOn(change -> change.kind == BookChange.Kind.TRADED)
+                .map(change -> change.tradeId(1) + " at " + change.timeMs)
+                .containsExactly("3-1-1 at 1234", "3-1-2 at 1234");
+    }
+
+    @Example
     void onlyAReadersWellFormedCallsAreTaken() {
         assertThat(vet(Scope.READ, false, new BookCall.Watch(1))).isEmpty();
         assertThat(vet(Scope.TRADE, false, new BookCall.Watch(1))).contains("read key");

@@ -24,8 +24,17 @@ final class Venue {
     final ReferenceMatcher reference = new ReferenceMatcher();
     private long sequence;
     private int machines;
+    int pauses;
 
     MatchingMachine machine = newMachine();
+
+    Venue() {
+        this(RuleBook.KNOWN);
+    }
+
+    Venue(int rules) {
+        machine.startRules(rules, 0);
+    }
 
     /** Each is tuned differently from the last, which must change nothing. */
     MatchingMachine newMachine() {
@@ -50,6 +59,7 @@ final class Venue {
     List<String> trade(List<Request> requests) {
         List<String> expected = new ArrayList<>();
         for (Request request : requests) {
+            request.totalBefore = reference.totalQuantity(request.instrument, request.account, request.target);
             reference.apply(++sequence, request).forEach(result -> expected.add(describe(result)));
         }
         assertThat(apply(machine, requests)).isEqualTo(expected);
@@ -64,6 +74,7 @@ final class Venue {
     List<String> apply(MatchingMachine target, List<Request> requests) {
         target.onBlock("orders-1-1", block(requests), 0);
         while (target.isPaused()) {
+            pauses++;
             target.resume();
         }
         return drain("results-1", message -> describe(new Result().read(message)));
@@ -92,6 +103,9 @@ final class Venue {
     private static String describe(Result result) {
         String common = "#" + result.sequence + " i" + result.instrument + " " + result.kind + " " + result.account
                 + "/" + result.request + " x" + result.quantity;
+        if (result.kind == Result.Kind.AMENDED) {
+            return common + " leaves " + result.open + " @" + result.price;
+        }
         return result.kind != Result.Kind.FILL
                 ? common
                 : common + (result.takerBuys ? " from " : " to ") + result.makerAccount + "/" + result.makerRequest
