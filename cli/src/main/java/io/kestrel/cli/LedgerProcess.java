@@ -21,7 +21,7 @@ final class LedgerProcess {
         Cluster cluster = start.cluster();
         EventLoop loop = start.loop();
         try (Connections connections =
-                        new Connections(cluster.key(KEY), cluster.secrets().clientTls());
+                        new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
             RevokedKeys revoked = start.followRevocations();
             Ledger ledger = loop.call(
