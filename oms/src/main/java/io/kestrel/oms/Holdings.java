@@ -134,6 +134,10 @@ final class Holdings {
         return (int) pool.get(holding, KEY);
     }
 
+    int slot(int holding) {
+        return (int) (pool.get(holding, KEY) >>> Integer.SIZE);
+    }
+
     int newest(int slot) {
         return accounts.getInt(slot, Accounts.NEWEST_HOLDING);
     }

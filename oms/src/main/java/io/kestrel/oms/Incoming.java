@@ -16,6 +16,9 @@ final class Incoming extends FlatRequest {
     /** Exact, because no account is opened between finding it and using it. */
     int slot;
 
+    /** The asset that an order would freeze. */
+    int frozenAsset;
+
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 

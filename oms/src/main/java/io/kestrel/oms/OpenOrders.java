@@ -122,6 +122,11 @@ final class OpenOrders {
         return (getInt(record, BITS) & 1) != 0;
     }
 
+    /** One for a buy, and zero for a sell. */
+    static int side(long record) {
+        return getInt(record, BITS) & 1;
+    }
+
     private static int place(long record) {
         return getInt(record, BITS) >>> PLACE_SHIFT & PLACE_MASK;
     }

@@ -28,6 +28,7 @@ final class Receipts {
     private int matchingGroup;
     private long nextSequence;
     private int unanswered;
+    private long timeMs;
 
     Receipts(int omsGroup, OmsState state, Reporter reporter) {
         this.omsGroup = omsGroup;
@@ -81,6 +82,7 @@ final class Receipts {
         } else {
             nextSequence = receipt.firstSequence();
             unanswered = receipt.count();
+            timeMs = receipt.timeMs();
         }
     }
 
@@ -123,7 +125,8 @@ final class Receipts {
         for (int at = 0; at < length; at++) {
             long number = SentRequests.number(run, at);
             if (number != 0) {
-                reporter.accepted(state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at);
+                reporter.accepted(
+                        state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at, timeMs);
             }
         }
     }

@@ -7,11 +7,13 @@ import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.stream.Outbox;
 
 /** Writes the reports stream, and numbers each account's reports. Accounts are addresses from {@link Accounts#edit}. */
 final class Reporter {
     private final Accounts accounts;
+    private final Venue venue;
     private final OpenOrders orders;
     private final Outbox outbox;
 
@@ -25,6 +27,7 @@ final class Reporter {
 
     Reporter(OmsState state, Outbox outbox) {
         accounts = state.accounts;
+        venue = state.venue;
         orders = state.orders;
         this.outbox = outbox;
     }
@@ -39,24 +42,27 @@ final class Reporter {
         return outbox.lastId();
     }
 
-    void accepted(long account, long request, int group, long sequence) {
+    void accepted(long account, long request, int group, long sequence, long timeMs) {
         accepted.group = group;
         accepted.sequence = sequence;
-        sendNumbered(accepted, account, request);
+        sendNumbered(accepted, account, request, timeMs);
     }
 
-    void refused(long account, long request, Outcome outcome) {
+    void refused(long account, long request, Outcome outcome, long timeMs) {
         other.kind = Kind.REFUSED;
         other.outcome = outcome;
-        sendNumbered(other, account, request);
+        sendNumbered(other, account, request, venue.hasRules2() ? timeMs : 0);
     }
 
     /** Called once the order, an address, has counted the fill, but before the lots are taken off. */
-    void filled(long account, long order, FlatResult fill, boolean maker) {
+    void filled(long account, long order, FlatResult fill, boolean maker, int group, long resultId) {
         describe(order, fill.quantity, filled);
         filled.price = fill.price;
         filled.maker = maker;
-        sendNumbered(filled, account, maker ? fill.makerRequest : fill.request);
+        filled.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
+        filled.group = group;
+        filled.resultId = resultId;
+        sendNumbered(filled, account, maker ? fill.makerRequest : fill.request, fill.timeMs);
     }
 
     /** Called before the lots are taken off. */
@@ -64,12 +70,12 @@ final class Reporter {
         Report report = result.kind == FlatResult.CANCELLED ? cancelled : reduced;
         describe(order, result.quantity, report);
         report.cause = cause;
-        sendNumbered(report, account, result.request);
+        sendNumbered(report, account, result.request, result.timeMs);
     }
 
     void missed(long account, FlatResult result) {
         missed.instrument = result.instrument;
-        sendNumbered(missed, account, result.request);
+        sendNumbered(missed, account, result.request, result.timeMs);
     }
 
     void resent(long account, long request, long answer) {
@@ -111,7 +117,8 @@ final class Reporter {
         into.improvement = orders.improvement(order);
     }
 
-    private void sendNumbered(Report report, long account, long request) {
+    private void sendNumbered(Report report, long account, long request, long timeMs) {
+        report.timeMs = timeMs;
         report.account = getInt(account, Accounts.ID);
         report.number = Accounts.nextReport(account);
         report.request = request;

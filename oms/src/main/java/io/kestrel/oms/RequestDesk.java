@@ -12,6 +12,7 @@ final class RequestDesk {
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
+    private final Collateral collateral;
     private final OpenOrders orders;
     private final ResendWindows windows;
     private final SentRequests sent;
@@ -23,6 +24,7 @@ final class RequestDesk {
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
+        collateral = new Collateral(state);
         orders = state.orders;
         windows = state.windows;
         sent = state.sent;
@@ -58,7 +60,7 @@ final class RequestDesk {
             windows.record(account, request, ResendWindows.foreseen(group, place));
         } else {
             windows.record(account, request, ResendWindows.refused(outcome));
-            reporter.refused(account, request.number, outcome);
+            reporter.refused(account, request.number, outcome, timeMs);
         }
     }
 
@@ -120,10 +122,8 @@ final class RequestDesk {
         if (orders.count() >= OpenOrders.MAX_ORDERS) {
             return Outcome.OVERLOADED;
         }
-        // A buy freezes its price a lot in cash, asset 0. A mask chooses, because sides cannot be predicted.
-        int ifBuy = -request.buys();
-        long amount = cost(1 + ((request.price - 1) & ifBuy), request.quantity);
-        int holding = holdings.find(slot, request.instrument & ~ifBuy, request.likelyFunds);
+        long amount = collateral.forLots(request.instrument, request.buys(), request.price, request.quantity);
+        int holding = holdings.find(slot, request.frozenAsset, request.likelyFunds);
         if (amount < 0 || !holdings.freeze(holding, amount)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
@@ -132,10 +132,5 @@ final class RequestDesk {
             limits.countOrder(slot, timeMs);
         }
         return Outcome.ACCEPTED;
-    }
-
-    /** The product of two positive numbers, or a negative number if it overflows. */
-    static long cost(long price, long quantity) {
-        return Math.multiplyHigh(price, quantity) == 0 ? price * quantity : -1;
     }
 }

@@ -11,17 +11,21 @@ import io.kestrel.state.Prefetcher;
 final class RequestLookahead {
     private final Accounts accounts;
     private final Holdings holdings;
+    private final Collateral collateral;
     private final OrderPages pages;
     private final ResendWindows windows;
 
     private final Prefetcher lines = new Prefetcher(3 * Worklist.MESSAGES);
     private final Worklist entering = new Worklist();
-    private final Worklist selling = new Worklist();
+    /** The orders that do not freeze asset 0, so that their holdings are in the index. */
+    private final Worklist indexed = new Worklist();
+
     private final Worklist turning = new Worklist();
 
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
+        collateral = new Collateral(state);
         pages = state.pages;
         windows = state.windows;
     }
@@ -31,7 +35,7 @@ final class RequestLookahead {
         lines.fetch();
 
         listAccounts(requests, count);
-        listSellersBuckets(requests);
+        listBuckets(requests);
         lines.fetch();
 
         listWindows(requests, count);
@@ -45,16 +49,17 @@ final class RequestLookahead {
 
     private void sort(Incoming[] requests, int count) {
         int orders = 0;
-        int sells = 0;
+        int others = 0;
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
             lines.add(accounts.lineOfSlot(request.account));
-            entering.owners[orders] = selling.owners[sells] = at;
+            entering.owners[orders] = indexed.owners[others] = at;
             orders += request.entersOrder();
-            sells += request.entersOrder() - request.buys();
+            request.frozenAsset = collateral.asset(request.instrument, request.buys());
+            others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
         }
         entering.size = orders;
-        selling.size = sells;
+        indexed.size = others;
     }
 
     private void listAccounts(Incoming[] requests, int count) {
@@ -65,12 +70,12 @@ final class RequestLookahead {
         }
     }
 
-    private void listSellersBuckets(Incoming[] requests) {
-        for (int at = 0; at < selling.size; at++) {
-            Incoming request = requests[selling.owners[at]];
-            selling.keys[at] = Holdings.hash(request.slot, request.instrument);
+    private void listBuckets(Incoming[] requests) {
+        for (int at = 0; at < indexed.size; at++) {
+            Incoming request = requests[indexed.owners[at]];
+            indexed.keys[at] = Holdings.hash(request.slot, request.frozenAsset);
         }
-        selling.locate(holdings.index(), lines);
+        indexed.locate(holdings.index(), lines);
     }
 
     private void listWindows(Incoming[] requests, int count) {
@@ -82,11 +87,10 @@ final class RequestLookahead {
         }
     }
 
-    /** Of the sellers, who do not freeze cash. */
     private void findFunds(Incoming[] requests) {
-        selling.resolve(holdings.index());
-        for (int at = 0; at < selling.size; at++) {
-            requests[selling.owners[at]].likelyFunds = selling.keys[at];
+        indexed.resolve(holdings.index());
+        for (int at = 0; at < indexed.size; at++) {
+            requests[indexed.owners[at]].likelyFunds = indexed.keys[at];
         }
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.state.Prefetcher;
 final class ResultLookahead {
     private final Accounts accounts;
     private final Holdings holdings;
+    private final Collateral collateral;
     private final OpenOrders orders;
     private final OrderPages pages;
 
@@ -23,12 +24,15 @@ final class ResultLookahead {
     private final Worklist named = new Worklist();
     private final int[] sellers = new int[Worklist.MESSAGES];
     private final Worklist buying = new Worklist();
+    /** The fills whose sellers are not paid in asset 0, which the account itself points to. */
+    private final Worklist selling = new Worklist();
 
     private final Prefetcher lines = new Prefetcher(6 * Worklist.MESSAGES);
 
     ResultLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
+        collateral = new Collateral(state);
         orders = state.orders;
         pages = state.pages;
     }
@@ -39,7 +43,7 @@ final class ResultLookahead {
 
         listAccounts();
         named.locate(pages.index(), lines);
-        listBuyersBuckets(results);
+        listBuckets(results);
         lines.fetch();
 
         listPages();
@@ -94,12 +98,19 @@ final class ResultLookahead {
         }
     }
 
-    private void listBuyersBuckets(FlatResult[] results) {
+    private void listBuckets(FlatResult[] results) {
+        int size = 0;
         for (int at = 0; at < buying.size; at++) {
             FlatResult fill = results[buying.owners[at]];
-            buying.keys[at] = Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], fill.instrument);
+            buying.keys[at] =
+                    Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], collateral.asset(fill.instrument, 0));
             sellers[at] = slots[takers[at] + fill.takerBuys];
+            int quote = collateral.asset(fill.instrument, 1);
+            selling.keys[size] = Holdings.hash(sellers[at], quote);
+            size += Worklist.isNonZero(quote);
         }
+        selling.size = size;
+        selling.locate(holdings.index(), lines);
         buying.locate(holdings.index(), lines);
     }
 
@@ -115,6 +126,10 @@ final class ResultLookahead {
         for (int at = 0; at < buying.size; at++) {
             lines.add(holdings.lineOf(buying.keys[at]));
             lines.add(holdings.lineOf(holdings.cash(sellers[at])));
+        }
+        selling.resolve(holdings.index());
+        for (int at = 0; at < selling.size; at++) {
+            lines.add(holdings.lineOf(selling.keys[at]));
         }
     }
 

@@ -127,6 +127,11 @@ final class ResultReader {
         }
     }
 
+    /** The ID through which a matching group's results have been applied. */
+    long lastId(int group) {
+        return readThrough.get(group);
+    }
+
     void advance(int group, Excerpt excerpt) {
         lastPicked.set(group, Math.max(lastPicked.get(group), excerpt.lastPickedId()));
         readThrough.set(group, excerpt.last().id());

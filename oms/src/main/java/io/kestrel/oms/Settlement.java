@@ -4,6 +4,7 @@ import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class Settlement {
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
+    private final Collateral collateral;
     private final OpenOrders orders;
     private final SentRequests sent;
     private final Receipts receipts;
@@ -34,12 +36,18 @@ final class Settlement {
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
+        collateral = new Collateral(state);
         orders = state.orders;
         sent = state.sent;
         this.receipts = receipts;
         this.reporter = reporter;
         this.trades = trades;
         lookahead = new ResultLookahead(state);
+    }
+
+    /** The ID through which a matching group's results have been settled. */
+    long settledThrough(int group) {
+        return results.lastId(group);
     }
 
     /** Results wait for the receipts before them, so that an answer always precedes its executions. */
@@ -69,17 +77,17 @@ final class Settlement {
                 venue.count(Venue.STRAY_RESULTS);
                 named += result.kind == FlatResult.FILL ? 1 : 0;
             } else if (result.kind == FlatResult.FILL) {
-                if (settle(named, result, false)) {
+                if (settle(named, result, false, group, results.ids[at])) {
                     emitTrade(group, results.ids[at], result);
                 }
-                settle(++named, result, true);
+                settle(++named, result, true, group, results.ids[at]);
             } else {
                 release(named, result, group);
             }
         }
     }
 
-    private boolean settle(int named, FlatResult fill, boolean maker) {
+    private boolean settle(int named, FlatResult fill, boolean maker, int group, long resultId) {
         int slot = lookahead.slot(named);
         if (slot == Pool.NONE) {
             return false;
@@ -87,19 +95,21 @@ final class Settlement {
         int order = orders.find(slot, maker ? fill.makerRequest : fill.request, lookahead.likelyPage(named));
         long record = orders.view(order);
         boolean buys = (fill.takerBuys != 0) != maker;
-        long cost = RequestDesk.cost(fill.price, fill.quantity);
         long betterBy = buys ? OpenOrders.price(record) - fill.price : fill.price - OpenOrders.price(record);
-        if (!covers(record, fill) || OpenOrders.buys(record) != buys || cost <= 0 || betterBy < 0) {
+        int side = OpenOrders.side(record);
+        int instrument = OpenOrders.instrument(record);
+        long paid = collateral.forLots(instrument, side, fill.price, fill.quantity);
+        long received = collateral.forLots(instrument, 1 - side, fill.price, fill.quantity);
+        if (!covers(record, fill) || OpenOrders.buys(record) != buys || paid <= 0 || received <= 0 || betterBy < 0) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
-        long improvement = betterBy * fill.quantity;
-        long frozen = OpenOrders.frozenPerLot(record) * fill.quantity;
-        holdings.unfreeze(OpenOrders.holding(record), frozen, buys ? improvement : 0);
-        holdings.credit(holdings.open(slot, buys ? fill.instrument : Holdings.CASH), buys ? fill.quantity : cost);
-        orders.countFill(order, fill.quantity, improvement);
+        long frozen = collateral.forLots(instrument, side, OpenOrders.price(record), fill.quantity);
+        holdings.unfreeze(OpenOrders.holding(record), frozen, frozen - paid);
+        holdings.credit(holdings.open(slot, collateral.asset(instrument, 1 - side)), received);
+        orders.countFill(order, fill.quantity, betterBy * fill.quantity);
         long account = accounts.edit(slot);
-        reporter.filled(account, record, fill, maker);
+        reporter.filled(account, record, fill, maker, group, resultId);
         orders.take(account, order, fill.quantity);
         return true;
     }
@@ -124,7 +134,8 @@ final class Settlement {
             return;
         }
         if (lots > 0) {
-            long amount = OpenOrders.frozenPerLot(record) * lots;
+            long amount = collateral.forLots(
+                    OpenOrders.instrument(record), OpenOrders.side(record), OpenOrders.price(record), lots);
             holdings.unfreeze(OpenOrders.holding(record), amount, amount);
             orders.take(account, order, lots);
         }
@@ -144,6 +155,11 @@ final class Settlement {
         trade.seller = fill.takerBuys != 0 ? fill.makerAccount : fill.account;
         trade.price = fill.price;
         trade.quantity = fill.quantity;
+        trade.timeMs = fill.timeMs;
+        trade.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
+        trade.takerBuys = fill.takerBuys != 0;
+        trade.buyerRequest = fill.takerBuys != 0 ? fill.request : fill.makerRequest;
+        trade.sellerRequest = fill.takerBuys != 0 ? fill.makerRequest : fill.request;
         trade.write(trades.begin());
         trades.end();
     }

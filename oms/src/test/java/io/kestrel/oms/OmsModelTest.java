@@ -155,7 +155,9 @@ class OmsModelTest {
         }
 
         private Request newRequest(OmsModel model, int account, long number) {
-            Action action = random.nextInt(3) == 0 ? any(Action.values()) : Action.NEW;
+            Action action = random.nextInt(3) == 0
+                    ? any(EnumSet.range(Action.NEW, Action.CANCEL_ALL).toArray(Action[]::new))
+                    : Action.NEW;
             Request request = Requests.of(
                     account,
                     number,

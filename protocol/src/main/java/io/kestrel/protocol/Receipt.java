@@ -1,6 +1,18 @@
 package io.kestrel.protocol;
 
-/** A matching group has committed the next {@code count} orders of one order-management group, in a row. */
-public record Receipt(int omsGroup, long firstSequence, int count) {
+/**
+ * A matching group has committed the next {@code count} orders of one order-management group, in a row.
+ *
+ * @param timeMs the Unix time of that entry, which their results have too; zero in receipts from 0.1.0
+ */
+public record Receipt(
+        int omsGroup,
+        long firstSequence,
+        int count,
+        @Since(2) long timeMs) {
     public static final Codec<Receipt> CODEC = Codec.of(Receipt.class);
+
+    public Receipt(int omsGroup, long firstSequence, int count) {
+        this(omsGroup, firstSequence, count, 0);
+    }
 }
