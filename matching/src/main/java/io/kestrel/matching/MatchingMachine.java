@@ -81,7 +81,8 @@ public final class MatchingMachine implements Machine {
             long first = lastSequence.get(0) + 1;
             lastSequence.add(0, block.count());
             // First, because the orders are accepted however long they take to match.
-            Receipt.CODEC.write(new Receipt(sender.omsGroup, first, (int) block.count()), sender.receipts.begin());
+            Receipt receipt = new Receipt(sender.omsGroup, first, (int) block.count(), timeMs);
+            Receipt.CODEC.write(receipt, sender.receipts.begin(), ruleBook.isFirst() ? 1 : 2);
             sender.receipts.end();
             addresser.beginBlock(sender.omsGroup);
             matcher.setTime(timeMs);
