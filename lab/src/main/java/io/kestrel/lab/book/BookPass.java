@@ -61,6 +61,10 @@ public final class BookPass {
     private long copyingNs;
     private long worstCopyNs;
 
+    public BookPass() {
+        machine.startRules(machine.rules().known(), Expected.TIME_MS);
+    }
+
     public Size size() {
         return new Size(machine.restingOrders(), machine.stateBytes());
     }
@@ -165,7 +169,7 @@ public final class BookPass {
         if (machine.isPaused()) {
             machine.resume();
         } else {
-            machine.onBlock(INPUT, block, 0);
+            machine.onBlock(INPUT, block, Expected.TIME_MS);
         }
         long tookNs = System.nanoTime() - startNs;
         results.clear();

@@ -1,6 +1,7 @@
 package io.kestrel.lab.book;
 
 import io.kestrel.lab.tape.Tape;
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 
 /** The requests that fill the books, and those that are then timed. */
@@ -17,7 +18,11 @@ public record BookTrial(Script setup, Script timed) {
         BookTrial trial = new BookTrial(blockRequests);
         Request request = new Request();
         for (int row = 0; row < tape.rows(); row++) {
-            (row < untimedRows ? trial.setup : trial.timed).add(tape.get(row, request));
+            if (tape.get(row, request).action == Action.AMEND) {
+                throw new IllegalArgumentException(
+                        "the tape has amends, which the books cannot match without order management");
+            }
+            (row < untimedRows ? trial.setup : trial.timed).add(request);
         }
         return trial;
     }

@@ -10,6 +10,9 @@ import java.util.List;
 
 /** The checksums of a trial's results by the reference matcher: encoded, and as {@link BareBooks} sums them. */
 public record Expected(int checksum, long bareChecksum) {
+    /** Every entry's time. It takes as many bytes as a real one. */
+    static final long TIME_MS = 1_800_000_000_000L;
+
     public static Expected of(BookTrial trial) {
         ReferenceMatcher reference = new ReferenceMatcher();
         MemoryOutbox results = new MemoryOutbox();
@@ -19,6 +22,7 @@ public record Expected(int checksum, long bareChecksum) {
             for (Block block : script.blocks()) {
                 for (Request request : Script.requestsOf(block)) {
                     for (Result result : reference.apply(++sequence, request)) {
+                        result.timeMs = TIME_MS;
                         result.write(results.begin());
                         results.end();
                         bareChecksum = BareBooks.extend(bareChecksum, result);

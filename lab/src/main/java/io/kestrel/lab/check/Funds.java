@@ -1,14 +1,18 @@
 package io.kestrel.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Holdings;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Follows every holding from its deposit through the accepted requests and their results, which are already checked. */
@@ -19,6 +23,14 @@ final class Funds {
     private final Funding funding;
     private final Long2ObjectHashMap<Balance> balances = new Long2ObjectHashMap<>();
     private final Request order = new Request();
+
+    /** By row, the orders that some amend aims at. */
+    private final Int2ObjectHashMap<Terms> amendable = new Int2ObjectHashMap<>();
+
+    private static final class Terms {
+        long price;
+        long open;
+    }
 
     private static final class Balance {
         long available;
@@ -35,13 +47,22 @@ final class Funds {
         this.index = index;
         this.answers = answers;
         this.funding = funding;
+        for (int row = 0; row < tape.rows(); row++) {
+            if (tape.get(row, order).action == Action.AMEND && rowOfTarget() != TapeIndex.ABSENT) {
+                amendable.put(rowOfTarget(), new Terms());
+            }
+        }
     }
 
     /** A refusal must be one that the run provoked, or one for funds that may really have been lacking. */
     void checkRefusals(Set<Outcome> allowed) {
         for (int row = 0; row < tape.rows(); row++) {
             Outcome outcome = answers.outcome(row);
-            long cost = tape.get(row, order).entersOrder() ? cost(order, order.quantity) : 0;
+            if (tape.get(row, order).action == Action.AMEND && rowOfTarget() != TapeIndex.ABSENT) {
+                order.buy = tape.get(rowOfTarget(), new Request()).buy;
+            }
+            // An amend freezes no more than a new order on its terms would.
+            long cost = order.hasPrice() ? cost(order, order.quantity) : 0;
             Balance balance = payer(order);
             if (outcome == Outcome.ACCEPTED) {
                 balance.neverFrozen -= Math.min(cost, balance.neverFrozen);
@@ -64,16 +85,10 @@ final class Funds {
         boolean more = cursor.next();
         for (int row : input) {
             if (tape.get(row, order).entersOrder()) {
-                Balance balance = payer(order);
-                long cost = cost(order, order.quantity);
-                if (alone && cost > balance.available) {
-                    throw new BrokenPromiseException(answers.describe(row) + " was accepted without the funds for it");
-                }
-                balance.available -= cost;
-                balance.frozen += cost;
+                freeze(row, row, alone);
             }
             for (; more && cursor.row[ResultRow.SEQUENCE] == answers.sequence(row); more = cursor.next()) {
-                apply(cursor.row);
+                apply(row, cursor.row, alone);
             }
         }
     }
@@ -99,29 +114,67 @@ final class Funds {
         });
     }
 
-    private void apply(long[] result) {
-        tape.get(index.row(result[ResultRow.ACCOUNT], result[ResultRow.REQUEST]), order);
+    private void apply(int cause, long[] result, boolean alone) {
+        int row = load(result[ResultRow.ACCOUNT], result[ResultRow.REQUEST]);
+        long price = result[ResultRow.PRICE];
+        long lots = result[ResultRow.QUANTITY];
         if (ResultRow.is(result, Result.Kind.FILL)) {
-            settle(result[ResultRow.PRICE], result[ResultRow.QUANTITY]);
-            tape.get(index.row(result[ResultRow.MAKER_ACCOUNT], result[ResultRow.MAKER_REQUEST]), order);
-            settle(result[ResultRow.PRICE], result[ResultRow.QUANTITY]);
+            settle(row, price, lots);
+            settle(load(result[ResultRow.MAKER_ACCOUNT], result[ResultRow.MAKER_REQUEST]), price, lots);
+        } else if (ResultRow.is(result, Result.Kind.AMENDED)) {
+            release(row, requireNonNull(amendable.get(row)).open);
+            order.price = price;
+            order.quantity = lots;
+            freeze(cause, row, alone);
         } else if (order.entersOrder()) {
-            release(ResultRow.is(result, Result.Kind.MISSED) ? order.quantity : result[ResultRow.QUANTITY]);
+            release(row, ResultRow.is(result, Result.Kind.MISSED) ? order.quantity : lots);
         }
     }
 
-    private void settle(long price, long lots) {
-        release(lots);
+    /** Makes {@link #order} that request, at its latest price, and returns its row. */
+    private int load(long account, long request) {
+        int row = index.row(account, request);
+        tape.get(row, order);
+        Terms terms = amendable.get(row);
+        order.price = terms == null ? order.price : terms.price;
+        return row;
+    }
+
+    private int rowOfTarget() {
+        return index.row(order.account, order.target);
+    }
+
+    private void freeze(int cause, int row, boolean alone) {
+        Balance balance = payer(order);
+        long cost = cost(order, order.quantity);
+        if (alone && cost > balance.available) {
+            throw new BrokenPromiseException(answers.describe(cause) + " was accepted without the funds for it");
+        }
+        balance.available -= cost;
+        balance.frozen += cost;
+        Terms terms = amendable.get(row);
+        if (terms != null) {
+            terms.price = order.price;
+            terms.open = order.quantity;
+        }
+    }
+
+    private void settle(int row, long price, long lots) {
+        release(row, lots);
         long bought = order.buy ? lots : -lots;
         balance(order.account, order.instrument).available += bought;
         balance(order.account, 0).available -= bought * price;
     }
 
-    private void release(long lots) {
+    private void release(int row, long lots) {
         Balance balance = payer(order);
         long cost = cost(order, lots);
         balance.frozen -= cost;
         balance.available += cost;
+        Terms terms = amendable.get(row);
+        if (terms != null) {
+            terms.open -= lots;
+        }
     }
 
     private Balance payer(Request request) {

@@ -46,7 +46,7 @@ public final class ResultRow {
         row[MAKER_ACCOUNT] = result.makerAccount;
         row[MAKER_REQUEST] = result.makerRequest;
         row[PRICE] = result.price;
-        row[QUANTITY] = result.quantity;
+        row[QUANTITY] = result.kind == Result.Kind.AMENDED ? result.open : result.quantity;
         row[SEEN_US] = seenUs;
     }
 

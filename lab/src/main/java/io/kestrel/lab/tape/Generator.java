@@ -27,6 +27,7 @@ public final class Generator {
     private static final int FAR_TICKS = 500;
     private static final int DRIFT_TICKS = 20;
     private static final int MAX_LOTS = 100;
+    private static final long BUY_BIT = 1L << 31;
     private static final int RECENT_ORDERS = 1_000;
 
     /** Cancels outnumber orders in steady trading, so they are held back until the book has this many. */
@@ -46,7 +47,7 @@ public final class Generator {
     private final int[] placedByPair;
     private final int[] massCancelByPair;
 
-    /** Orders believed open: the pair in the high half, the request number in the low. */
+    /** Orders believed open: the pair in the high half, then a bit that is set for a buy, then the request number. */
     private final LongArrayList placed = new LongArrayList();
 
     private final long introductionGap;
@@ -62,7 +63,7 @@ public final class Generator {
         placedByPair = new int[pairs.count()];
         massCancelByPair = new int[pairs.count()];
         introductionGap = Math.max(1, workload.requests() / workload.accounts());
-        leastPlaced = workload.mix() == Workload.Mix.STEADY ? Math.min(STEADY_BOOK, workload.rate() / 3) : 0;
+        leastPlaced = workload.mix() != Workload.Mix.BURST ? Math.min(STEADY_BOOK, workload.rate() / 3) : 0;
     }
 
     /** Every account appears, unless there are fewer requests than accounts. */
@@ -132,7 +133,7 @@ public final class Generator {
             return;
         }
         roll -= mix.aggressive;
-        if (roll < mix.cancels + mix.reduces + mix.replaces && amend(roll)) {
+        if (roll < mix.cancels + mix.reduces + mix.replaces + mix.amends && change(roll)) {
             return;
         }
         int pair = pairs.next(random);
@@ -145,15 +146,15 @@ public final class Generator {
         }
     }
 
-    /** Cancels, reduces or replaces an order, as often a recent one as any. Returns false if there is none to spare. */
-    private boolean amend(int roll) {
+    /** Cancels, reduces, replaces or amends an order, as often a recent one as any. Returns false if there is none to spare. */
+    private boolean change(int roll) {
         Workload.Mix mix = workload.mix();
         while (placed.size() > leastPlaced) {
             int among = random.nextBoolean() ? Math.min(RECENT_ORDERS, placed.size()) : placed.size();
             int index = placed.size() - 1 - random.nextInt(among);
             long order = placed.getLong(index);
             int pair = (int) (order >>> Integer.SIZE);
-            int target = (int) order;
+            int target = (int) order & Integer.MAX_VALUE;
             if (target < massCancelByPair[pair]) {
                 placed.fastUnorderedRemove(index);
                 continue;
@@ -161,6 +162,10 @@ public final class Generator {
             if (roll < mix.reduces) {
                 begin(Action.REDUCE, pair, target);
                 request.quantity = 1L + random.nextInt(MAX_LOTS / 10);
+                return true;
+            }
+            if (roll >= mix.reduces + mix.replaces + mix.cancels) {
+                amend(pair, target, (order & BUY_BIT) != 0);
                 return true;
             }
             placed.fastUnorderedRemove(index);
@@ -175,11 +180,26 @@ public final class Generator {
         return false;
     }
 
+    private void amend(int pair, int target, boolean buy) {
+        begin(Action.AMEND, pair, target);
+        boolean crosses = random.nextInt(25) == 0;
+        int ticks = crosses ? -1 - random.nextInt(REACH_TICKS) : passiveTicks();
+        price(passiveTif(), buy, ticks);
+        request.buy = false;
+    }
+
+    private TimeInForce passiveTif() {
+        return random.nextInt(10) == 0 ? TimeInForce.POST : TimeInForce.GTC;
+    }
+
+    private int passiveTicks() {
+        return 1 + Math.min(random.nextInt(DEPTH_TICKS), random.nextInt(DEPTH_TICKS));
+    }
+
     private void rest(Action action, int pair, int target) {
         begin(action, pair, target);
-        TimeInForce tif = random.nextInt(10) == 0 ? TimeInForce.POST : TimeInForce.GTC;
-        price(tif, 1 + Math.min(random.nextInt(DEPTH_TICKS), random.nextInt(DEPTH_TICKS)));
-        placed.addLong((long) pair << Integer.SIZE | request.number);
+        price(passiveTif(), passiveTicks());
+        placed.addLong((long) pair << Integer.SIZE | (request.buy ? BUY_BIT : 0) | request.number);
         placedByPair[pair]++;
     }
 
@@ -199,9 +219,13 @@ public final class Generator {
     }
 
     private void price(TimeInForce tif, int ticksBehindMiddle) {
+        price(tif, random.nextBoolean(), ticksBehindMiddle);
+    }
+
+    private void price(TimeInForce tif, boolean buy, int ticksBehindMiddle) {
         int middle = 1_000 + request.instrument * 37 % 4_000 + drifts[request.instrument];
         request.tif = tif;
-        request.buy = random.nextBoolean();
+        request.buy = buy;
         request.price = request.buy ? middle - ticksBehindMiddle : middle + ticksBehindMiddle;
         request.quantity = 1L + random.nextInt(MAX_LOTS);
     }

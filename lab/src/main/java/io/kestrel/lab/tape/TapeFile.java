@@ -66,7 +66,7 @@ public final class TapeFile {
             row[ACTION] = Column.code(request.action);
             row[INSTRUMENT] = request.instrument;
             row[SIDE] = !enters ? 0 : request.buy ? BUY : SELL;
-            row[TIF] = enters ? Column.code(request.tif) : 0;
+            row[TIF] = request.hasPrice() ? Column.code(request.tif) : 0;
             row[PRICE] = request.price;
             row[QUANTITY] = request.quantity;
             row[TARGET] = request.target;
@@ -105,10 +105,18 @@ public final class TapeFile {
         request.number = row[REQUEST];
         request.instrument = (int) needed(INSTRUMENT);
         request.buy = enters && needed(SIDE) == BUY;
-        request.tif = enters ? TIFS[(int) needed(TIF) - 1] : TimeInForce.GTC;
-        request.price = enters ? needed(PRICE) : 0;
-        request.quantity = enters || request.action == Action.REDUCE ? needed(QUANTITY) : 0;
+        request.tif = enters ? TIFS[(int) needed(TIF) - 1] : request.hasPrice() ? tifOfAmend() : TimeInForce.GTC;
+        request.price = request.hasPrice() ? needed(PRICE) : 0;
+        request.quantity = request.hasPrice() || request.action == Action.REDUCE ? needed(QUANTITY) : 0;
         request.target = request.hasTarget() ? needed(TARGET) : 0;
+    }
+
+    private TimeInForce tifOfAmend() {
+        TimeInForce tif = row[TIF] == 0 ? TimeInForce.GTC : TIFS[(int) row[TIF] - 1];
+        if (tif != TimeInForce.GTC && tif != TimeInForce.POST) {
+            throw in.error(TIF, "an amend request needs gtc, post or nothing here");
+        }
+        return tif;
     }
 
     private long needed(int column) {

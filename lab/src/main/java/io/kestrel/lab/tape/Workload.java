@@ -17,20 +17,24 @@ public record Workload(
     /** What traders do. Each number is a share of the requests, in thousandths; passive orders make up the rest. */
     public enum Mix {
         /** The book grows, and there are about 0.3 results for each request. */
-        BURST(85, 110, 15, 15),
+        BURST(85, 110, 15, 15, 0),
         /** Nearly every order is cancelled, and the book stops growing. */
-        STEADY(30, 470, 25, 60);
+        STEADY(30, 470, 25, 60, 0),
+        /** Makers move their orders with amends, some of which cross or race a fill. */
+        QUOTING(50, 200, 25, 25, 450);
 
         final int aggressive;
         final int cancels;
         final int reduces;
         final int replaces;
+        final int amends;
 
-        Mix(int aggressive, int cancels, int reduces, int replaces) {
+        Mix(int aggressive, int cancels, int reduces, int replaces, int amends) {
             this.aggressive = aggressive;
             this.cancels = cancels;
             this.reduces = reduces;
             this.replaces = replaces;
+            this.amends = amends;
         }
     }
 

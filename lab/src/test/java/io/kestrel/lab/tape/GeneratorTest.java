@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.matching.ReferenceMatcher;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.util.List;
@@ -66,6 +67,19 @@ class GeneratorTest {
                 .containsOnly(Action.NEW, Action.CANCEL, Action.REDUCE, Action.REPLACE, Action.CANCEL_ALL);
         assertThat(requests.stream().map(request -> request.tif).distinct()).containsOnly(TimeInForce.values());
         assertThat(Holdings.on(tape)).hasSizeLessThan(5 * 5_000);
+    }
+
+    @Test
+    void quotingMostlyAmendsOpenOrdersAndSomeOfThemTrade() {
+        Tape tape = generate(Workload.Mix.QUOTING, false, 1);
+        ReferenceMatcher books = new ReferenceMatcher();
+        List<Result.Kind> kinds = IntStream.range(0, ROWS)
+                .mapToObj(row -> books.apply(row + 1L, tape.get(row, new Request())))
+                .filter(results -> !results.isEmpty() && results.get(0).kind == Result.Kind.AMENDED)
+                .map(results -> results.get(results.size() - 1).kind)
+                .toList();
+
+        assertThat(kinds).hasSizeGreaterThan(ROWS / 5).contains(Result.Kind.FILL, Result.Kind.CANCELLED);
     }
 
     @Test
