@@ -154,6 +154,9 @@ final class BinaryConnection implements TraderPort {
     private void trade(DirectBuffer frame, Session as) {
         Reader in = scratch.in.wrap(frame);
         if (in.u8() == TraderMessage.REQUESTS) {
+            if (in.remaining() == 0) {
+                as.onWaste();
+            }
             while (in.remaining() > 0) {
                 as.submit(scratch.request.read(in));
             }
@@ -166,6 +169,7 @@ final class BinaryConnection implements TraderPort {
                     reply -> send(new TraderMessage.Reply(query.call(), version > 1 ? reply : FirstVersion.of(reply))));
         } else if (message instanceof TraderMessage.Probe) {
             beat(as);
+            as.onWaste();
         } else {
             throw new MalformedException("after its logon a trader sends only requests, queries and probes");
         }

@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
+import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -12,8 +13,10 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.TraderMessage;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
@@ -24,12 +27,17 @@ import org.agrona.DirectBuffer;
 public final class Gateway {
     private static final int UNREAD_STATUS_BYTES = 1 << 20;
 
+    /** A key may ask a thousand times a second. */
+    private static final long STATUS_NS = 1_000_000;
+
     private final Platform platform;
     private final String name;
     private final Sessions sessions;
     private final Predicate<Identity> revoked;
     private final BinaryConnection.Scratch scratch = new BinaryConnection.Scratch();
     private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
+
+    private final Map<Identity, Allowance> askers = new HashMap<>();
 
     /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
     public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey, Predicate<Identity> revoked) {
@@ -87,8 +95,19 @@ public final class Gateway {
                 link.send(NodeMessage.CODEC.encode(NodeMessage.Rejected.REVOKED));
                 link.close();
             } else {
-                link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status()), link.version()));
+                sendStatus(link);
             }
+        }
+
+        private void sendStatus(Link link) {
+            long nowNs = platform.nanoTime();
+            Allowance allowance =
+                    askers.computeIfAbsent(link.identity(), key -> new Allowance(nowNs, 200 * STATUS_NS, STATUS_NS));
+            if (allowance.isSpent(nowNs)) {
+                throw new MalformedException("a key may ask a gateway for its status 1,000 times a second");
+            }
+            allowance.spend(nowNs, STATUS_NS);
+            link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status()), link.version()));
         }
 
         @Override

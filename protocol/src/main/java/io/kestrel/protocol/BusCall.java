@@ -10,7 +10,7 @@ public sealed interface BusCall {
 
     /** Whether a consumer's name is that of a ledger or an order-management group. Only nodes commit those cursors. */
     static boolean isReserved(String consumer) {
-        return consumer.matches("ledger(-[0-9]+)?|oms-[0-9]+");
+        return consumer.matches("ledger(-[0-9]+|-node-.+)?|oms-[0-9]+");
     }
 
     /** Names a consumer, whose cursor starts at the trim point. Registering again changes nothing. */

@@ -67,8 +67,11 @@ final class Delivery {
 
     void onLive(long number, ReportReader report) {
         if (number != latestReport + 1) {
-            throw new IllegalStateException("account " + account() + " has report " + number + " after " + latestReport
-                    + ", at stream ID " + report.id());
+            String gap = "account " + account() + " has report " + number + " after " + latestReport + ", at stream ID "
+                    + report.id();
+            sessions.platform.log("closing a session: " + gap);
+            session.close(CloseCause.UNAVAILABLE, gap);
+            return;
         }
         latestReport = number;
         latestId = report.id();

@@ -25,6 +25,7 @@ final class OmsGroup {
     final ReportFeed feed;
     final CatchUp catchUp;
     final Listings listings = new Listings(this);
+    final Queries queries = new Queries(this);
 
     private final String name;
     private final Caller caller;
@@ -52,13 +53,14 @@ final class OmsGroup {
         this.leasedNs = ledNs;
     }
 
+    /** Any session may need the lease: it can inherit orders that are to be cancelled on a disconnect. */
     void logIn(int account, long token, int keySerial, int options, long lastReport) {
-        leaseHolders += (options & Submission.CANCEL_ON_DISCONNECT) != 0 ? 1 : 0;
+        leaseHolders++;
         Submission.login(submitter.control(), account, token, keySerial, leaseId, options, lastReport);
     }
 
-    void logOut(int account, long token, int options) {
-        leaseHolders -= (options & Submission.CANCEL_ON_DISCONNECT) != 0 ? 1 : 0;
+    void logOut(int account, long token) {
+        leaseHolders--;
         Submission.disconnect(submitter.control(), account, token);
     }
 

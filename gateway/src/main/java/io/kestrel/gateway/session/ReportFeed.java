@@ -59,6 +59,14 @@ final class ReportFeed implements Reading.Sink {
         return true;
     }
 
+    /**
+     * Order management tells a repeated login from a second connection's by its gateway loop, so within a loop it is for
+     * the loop to tell.
+     */
+    boolean hasToken(int account, long token) {
+        return chainOf(sessions.get(account)).stream().anyMatch(session -> session.token() == token);
+    }
+
     void remove(Session session) {
         for (Session newer : chainOf(sessions.get(session.account()))) {
             if (session.equals(newer.older)) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One connection's use of one account, from its logon to its end. It knows nothing of the wire format. */
 public final class Session {
     private static final long LOGON_NS = 10_000_000_000L;
-    private static final int MAX_CALLS = 8;
+    private static final int MAX_EARLY_MESSAGES = 1_000;
     private static final int MAX_RESENDS = 1 << 17;
     /** Room for what cannot be sent later instead, such as replies, on top of the limit for reports. */
     private static final long UNREAD_SLACK_BYTES = 2 << 20;
@@ -47,8 +47,10 @@ public final class Session {
     private final Set<Long> calls = new TreeSet<>();
     private int account;
     private @Nullable OmsGroup group;
+    private Queries.@Nullable Asker asker;
     private Submitter.@Nullable Lane lane;
     private @Nullable Delivery delivery;
+    private int earlyMessages;
     private boolean loginSent;
     private boolean closed;
     private long number;
@@ -69,6 +71,10 @@ public final class Session {
 
     public int account() {
         return account;
+    }
+
+    long token() {
+        return logon.token();
     }
 
     /** The trader has been sent all of its reports through this ID. Heartbeats carry it. */
@@ -122,8 +128,18 @@ public final class Session {
         report.lastRequest = lastRequest;
         Writer bytes = new Writer();
         report.write(bytes);
+        onWaste();
         if (!closeIfSwamped()) {
             port.sendReport(streamId(), new Reader().wrap(bytes.view()));
+        }
+    }
+
+    /** Counts a message or an answer that moves no order. A trader with too many of them is not read for a while. */
+    public void onWaste() {
+        if (lane != null) {
+            lane.onWaste();
+        } else if (++earlyMessages > MAX_EARLY_MESSAGES) {
+            close(CloseCause.MALFORMED, "over " + MAX_EARLY_MESSAGES + " messages came before the logon was answered");
         }
     }
 
@@ -135,11 +151,16 @@ public final class Session {
         if (delivery == null) {
             close(CloseCause.MALFORMED, "a query came before the logon was answered");
         } else if (!isOwn(query)) {
-            answer.accept(new OmsReply.Failed("a trader may ask only for instruments and its own balances and orders"));
-        } else if (calls.size() >= MAX_CALLS) {
-            answer.accept(new OmsReply.Failed(MAX_CALLS + " queries are already waiting for an answer"));
+            onWaste();
+            answer.accept(new OmsReply.Failed(
+                    "a trader may ask only for instruments, assets and its own balances and orders"));
         } else {
-            call(query, answer);
+            asker = asker != null ? asker : requireNonNull(group).queries.newAsker();
+            if (!asker.ask(query, answer)) {
+                onWaste();
+                answer.accept(
+                        new OmsReply.Failed(Queries.MAX_A_SESSION + " queries are already waiting for an answer"));
+            }
         }
     }
 
@@ -155,6 +176,9 @@ public final class Session {
         if (lane != null) {
             lane.close();
         }
+        if (asker != null) {
+            asker.close();
+        }
         if (delivery != null) {
             delivery.close();
         }
@@ -162,7 +186,7 @@ public final class Session {
             calls.forEach(group::cancel);
             group.feed.remove(this);
             if (loginSent) {
-                group.logOut(account, logon.token(), options);
+                group.logOut(account, logon.token());
             }
         }
         port.close(new TraderMessage.Closed(cause, detail));
@@ -187,12 +211,26 @@ public final class Session {
                 close(CloseCause.UNAVAILABLE, "order management did not answer the logon in time");
             }
         });
-        sessions.placement.place(this);
+        placeInTurn();
+    }
+
+    private void placeInTurn() {
+        if (closed) {
+            return;
+        }
+        long waitNs = sessions.shareOf(account).admitLogon();
+        if (waitNs == 0) {
+            sessions.placement.place(this);
+        } else {
+            sessions.timers().at(sessions.platform.nanoTime() + waitNs, this::placeInTurn);
+        }
     }
 
     void join(OmsGroup found) {
         group = found;
-        if (!found.submitter.hasRoomForControl() || !found.feed.add(this)) {
+        if (found.feed.hasToken(account, logon.token())) {
+            close(CloseCause.SUPERSEDED, "another connection has this token; count the attempt up for each");
+        } else if (!found.submitter.hasRoomForControl() || !found.feed.add(this)) {
             close(CloseCause.UNAVAILABLE, "too many logons are waiting for order management");
         }
     }
@@ -246,10 +284,14 @@ public final class Session {
                 if (report.session == number && resends.containsKey(report.request) && !closeIfSwamped()) {
                     resends.computeIfPresent(report.request, (request, count) -> count > 1 ? count - 1 : null);
                     port.sendReport(streamId(), reader.bytes());
+                    onWaste();
                 }
             }
             default -> {
                 if (delivery != null) {
+                    if (report.kind == Report.Kind.REFUSED && AccountShare.isOwnFault(report.outcome)) {
+                        onWaste();
+                    }
                     delivery.onLive(report.number, reader);
                 }
             }
@@ -262,7 +304,7 @@ public final class Session {
             if (delivery != null) {
                 end(Outcome.FENCED);
             }
-        } else if (delivery == null) {
+        } else if (delivery == null && loginSent) {
             if (logon.resume() && logon.lastReport() > report.lastReport) {
                 close(CloseCause.AHEAD, "the last report is " + report.lastReport + ", not " + logon.lastReport());
                 return;
@@ -270,7 +312,7 @@ public final class Session {
             OmsGroup home = requireNonNull(group);
             number = report.session;
             lastRequest = report.lastRequest;
-            lane = home.submitter.lane(number, port);
+            lane = home.submitter.lane(number, port, sessions.shareOf(account));
             delivery = new Delivery(sessions, home, this, port, report.lastReport, streamId);
             boolean missedSome = logon.resume() && logon.lastReport() < report.lastReport;
             long fromId = missedSome ? Math.min(logon.streamId(), streamId) : streamId;
@@ -281,7 +323,10 @@ public final class Session {
 
     private void end(Outcome outcome) {
         switch (outcome) {
-            case FENCED -> close(CloseCause.SUPERSEDED, "a later logon has taken over account " + account);
+            case FENCED ->
+                close(
+                        CloseCause.SUPERSEDED,
+                        "a later logon has taken over account " + account + ", or reused its token");
             case REVOKED_KEY -> close(CloseCause.REVOKED_KEY, "the key has been revoked");
             case UNKNOWN_ACCOUNT -> close(CloseCause.UNKNOWN_ACCOUNT, "there is no account " + account);
             default -> close(CloseCause.UNAVAILABLE, "order management ended the session: " + outcome.label());
@@ -298,6 +343,7 @@ public final class Session {
 
     private boolean isOwn(OmsCall.Query query) {
         return query instanceof OmsCall.GetInstruments
+                || query instanceof OmsCall.GetAssets
                 || (query instanceof OmsCall.GetBalances b && b.account() == account && b.lastAccount() == account)
                 || (query instanceof OmsCall.GetOpenOrders orders && orders.account() == account)
                 || (query instanceof OmsCall.GetOrder order && order.account() == account);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** The trading sessions of one loop, whatever their wire format, and its links to order management. */
 public final class Sessions {
@@ -31,6 +32,7 @@ public final class Sessions {
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
+    private final Int2ObjectHashMap<AccountShare> shares = new Int2ObjectHashMap<>();
     private final Key nodeKey;
     private int longQueues;
 
@@ -104,6 +106,10 @@ public final class Sessions {
             groups.get(i).poll(nowNs);
         }
         return more;
+    }
+
+    AccountShare shareOf(int account) {
+        return shares.computeIfAbsent(account, key -> new AccountShare(platform));
     }
 
     /** One trader's share of the memory for unread reports. */

@@ -18,13 +18,17 @@ import java.util.List;
  * leader gets what was kept at once, so traders need not notice a failover.
  *
  * <p>While the window is full, each trader's requests wait in a backlog of its own and the backlogs take turns. A
- * trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
+ * trader with a long backlog is not read, which leaves the rest of its requests in its own memory. Whoever comes next
+ * waits behind all that is in the window, so one trader may fill only a thirty-second of it.
  */
 final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 64 << 10;
     private static final int TURN_BYTES = 256;
     private static final int WINDOW_BYTES = NodeMessage.Submit.WINDOW_BYTES - Writer.MAX_MESSAGE_BYTES - TURN_BYTES;
     private static final int CONTROL_BYTES = 4 << 20;
+    /** A trader's next round starts once all before its last round is confirmed, so it has at most two in the window. */
+    private static final int ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 64;
+
     private static final int PAUSE_BYTES = 4 << 10;
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
     private static final int RESUMES_PER_CYCLE = 32;
@@ -42,6 +46,7 @@ final class Submitter implements GroupLink.Listener {
     private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
+    private final ArrayDeque<Lane> held = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
     private int backlogBytes;
@@ -75,11 +80,11 @@ final class Submitter implements GroupLink.Listener {
         out.add(Metric.QUEUE_BYTES, "submitted", unconfirmed.bytes());
         out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
-        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size());
+        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + held.size());
     }
 
-    Lane lane(long session, TraderPort port) {
-        return new Lane(session, port);
+    Lane lane(long session, TraderPort port, AccountShare share) {
+        return new Lane(session, port, share);
     }
 
     void poll(long nowNs) {
@@ -87,6 +92,9 @@ final class Submitter implements GroupLink.Listener {
         while (control.bytes() > 0 && hasRoom()) {
             control.moveTo(batch, TURN_BYTES);
             sendIfFull();
+        }
+        for (int left = held.size(); left > 0; left--) {
+            held.remove().queue();
         }
         while (!turns.isEmpty() && hasRoom()) {
             turns.remove().takeTurn();
@@ -135,20 +143,32 @@ final class Submitter implements GroupLink.Listener {
     final class Lane {
         private final long session;
         private final TraderPort port;
+        private final AccountShare share;
         private final Backlog backlog = new Backlog();
+        private int roundLeftBytes;
+
+        /** How much had ever been submitted, by all, when this round started. */
+        private long roundStart;
+
+        /** Whether it is in {@link #turns} or {@link #held}. */
+        private boolean queued;
+
         private boolean paused;
         private boolean awaitsResume;
         private boolean closed;
 
-        private Lane(long session, TraderPort port) {
+        private Lane(long session, TraderPort port, AccountShare share) {
             this.session = session;
             this.port = port;
+            this.share = share;
         }
 
         /** Returns false if paused traders have had more read from them than a gateway will hold. */
         boolean submit(Request request) {
-            if (turns.isEmpty() && hasRoom()) {
+            if (!queued && turns.isEmpty() && hasRoom() && hasRound()) {
+                int before = batch.length();
                 Submission.request(batch, session, request);
+                roundLeftBytes -= batch.length() - before;
                 sendIfFull();
                 return true;
             }
@@ -156,16 +176,26 @@ final class Submitter implements GroupLink.Listener {
                 return false;
             }
             int before = backlog.bytes();
-            if (before == 0) {
-                turns.add(this);
-            }
             Submission.request(backlog.tail(), session, request);
             backlogBytes += backlog.bytes() - before;
-            if (!paused && backlog.bytes() > PAUSE_BYTES) {
-                paused = true;
-                port.pauseReads(true);
+            if (!queued) {
+                queue();
+            }
+            if (backlog.bytes() > PAUSE_BYTES) {
+                pause();
             }
             return true;
+        }
+
+        void onWaste() {
+            share.onWaste();
+            if (!closed && share.isWasteful()) {
+                roundLeftBytes = 0;
+                pause();
+                if (!queued) {
+                    queue();
+                }
+            }
         }
 
         /** Drops what has not gone yet. The trader has no answer to it, and so sends it again. */
@@ -175,20 +205,46 @@ final class Submitter implements GroupLink.Listener {
             backlog.clear();
         }
 
+        /** Whether more may be submitted now, in this round or in a new one. */
+        private boolean hasRound() {
+            if (roundLeftBytes <= 0 && unconfirmed.everConfirmedBytes() >= roundStart && !share.isWasteful()) {
+                roundLeftBytes = ROUND_BYTES;
+                roundStart = unconfirmed.everConfirmedBytes() + unconfirmed.bytes() + batch.length();
+            }
+            return roundLeftBytes > 0;
+        }
+
+        private void queue() {
+            queued = !closed;
+            if (queued) {
+                (hasRound() ? turns : held).add(this);
+            }
+        }
+
         private void takeTurn() {
-            backlogBytes -= backlog.moveTo(batch, TURN_BYTES);
+            int moved = backlog.moveTo(batch, TURN_BYTES);
+            backlogBytes -= moved;
+            roundLeftBytes -= moved;
             sendIfFull();
+            queued = false;
             if (backlog.bytes() > 0) {
-                turns.add(this);
+                queue();
             } else if (paused && !awaitsResume) {
                 awaitsResume = true;
                 drained.add(this);
             }
         }
 
+        private void pause() {
+            if (!paused) {
+                paused = true;
+                port.pauseReads(true);
+            }
+        }
+
         private void resume() {
             awaitsResume = false;
-            if (!closed && backlog.bytes() == 0) {
+            if (!closed && !queued) {
                 paused = false;
                 port.pauseReads(false);
             }

@@ -10,9 +10,14 @@ final class Unconfirmed {
     private Writer items = new Writer();
     private Writer spare = new Writer();
     private int confirmed;
+    private long everConfirmed;
 
     int bytes() {
         return items.length() - confirmed;
+    }
+
+    long everConfirmedBytes() {
+        return everConfirmed;
     }
 
     void add(DirectBuffer batch) {
@@ -24,6 +29,7 @@ final class Unconfirmed {
             throw new IllegalStateException(count + " bytes were confirmed, of " + bytes() + " that were submitted");
         }
         confirmed += count;
+        everConfirmed += count;
         if (confirmed >= bytes()) {
             Writer rest = spare.clear().bytes(items.view(), confirmed, bytes());
             spare = items;
