@@ -49,6 +49,18 @@ final class Accounts {
     private static final int LAST_SURE_REPORT = 9;
     private static final int DETAIL_FIELDS = 10;
 
+    // Fields for extra and setExtra, which only the second rules use.
+    /** The account's orders through this request are all closed or being cancelled. */
+    static final int CANCELLED_THROUGH = 0;
+    /** Its orders through this request came from an earlier session that had asked for cancel-on-disconnect. */
+    static final int PROTECTED_THROUGH = 1;
+
+    static final int HOLDINGS = 2;
+    static final int PENDING_AMENDS = 3;
+    static final int IDLE_SECOND = 4;
+    static final int IDLE_COUNT = 5;
+    private static final int EXTRA_FIELDS = 6;
+
     private static final int RANGE_WORDS = 3;
 
     // Flags.
@@ -64,6 +76,7 @@ final class Accounts {
     private final IntArray slots;
     private final Pool hot;
     private final Pool details;
+    private final LongArray extras;
     /** For each range, its first account, its last and its stride. */
     private final LongArray ranges;
 
@@ -76,6 +89,7 @@ final class Accounts {
         details = new Pool(memory, DETAIL_FIELDS);
         ranges = memory.array(0);
         reportsStart = memory.array(1);
+        extras = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
     }
 
     /** No report number is given out twice, so a trader who resumes from before a restore is told of the gap. */
@@ -217,6 +231,20 @@ final class Accounts {
 
     void setDetail(int slot, int field, long value) {
         details.set(slot, field, value);
+    }
+
+    long extra(int slot, int field) {
+        int at = slot * EXTRA_FIELDS + field;
+        return at < extras.length() ? extras.get(at) : 0;
+    }
+
+    void setExtra(int slot, int field, long value) {
+        extras.grow((slot + 1) * EXTRA_FIELDS);
+        extras.set(slot * EXTRA_FIELDS + field, value);
+    }
+
+    void addExtra(int slot, int field, long change) {
+        setExtra(slot, field, extra(slot, field) + change);
     }
 
     boolean has(int slot, int flag) {

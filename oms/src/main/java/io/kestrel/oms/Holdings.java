@@ -20,6 +20,8 @@ final class Holdings {
     private static final int OLDER = 3;
     private static final int FIELDS = 4;
 
+    private static final int FEW = 16;
+
     private final Accounts accounts;
     private final Pool pool;
     /** Cash is not in it: the account points to that. */
@@ -27,11 +29,33 @@ final class Holdings {
 
     private final LongArray version;
 
+    /** Its one word says whether each account's holdings are counted, which they are from the second rules on. */
+    private final LongArray isCounted;
+
     Holdings(Memory memory, Accounts accounts) {
         this.accounts = accounts;
         pool = new Pool(memory, FIELDS);
         index = new HashIndex(memory);
         version = memory.array(1);
+        isCounted = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
+    }
+
+    void startRules2() {
+        isCounted.set(0, 1);
+        for (int holding = 1; holding <= count(); holding++) {
+            accounts.addExtra(slot(holding), Accounts.HOLDINGS, 1);
+        }
+    }
+
+    /** Whether an account has nothing at all. One with very many holdings is not searched, and counts as funded. */
+    boolean areEmpty(int slot) {
+        int holding = newest(slot);
+        for (int looked = 0;
+                holding != Pool.NONE && looked < FEW && (available(holding) | frozen(holding)) == 0;
+                looked++) {
+            holding = older(holding);
+        }
+        return holding == Pool.NONE;
     }
 
     /** {@link Pool#NONE}, which holds nothing, if the account never had the asset. */
@@ -71,6 +95,9 @@ final class Holdings {
         pool.set(holding, KEY, key(slot, asset));
         pool.set(holding, OLDER, newest(slot));
         accounts.setInt(slot, Accounts.NEWEST_HOLDING, holding);
+        if (isCounted.get(0) != 0) {
+            accounts.addExtra(slot, Accounts.HOLDINGS, 1);
+        }
         if (asset == CASH) {
             accounts.setInt(slot, Accounts.CASH_HOLDING, holding);
         } else {

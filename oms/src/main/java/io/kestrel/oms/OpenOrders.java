@@ -15,10 +15,8 @@ import io.kestrel.state.Pool;
  * <p>The static methods read an order at an address from {@link #view}, which is valid until the next {@link #add}.
  */
 final class OpenOrders {
-    static final int MAX_ORDERS = 50_000_000;
-
     // Ints. Freeing a record overwrites the first two, and leaves no page.
-    /** From the lowest bit: the side, the place in the page, and the instrument. */
+    /** From the lowest bit: the side, the place in the page, the instrument, and flags. */
     private static final int BITS = 0;
 
     private static final int PAGE = 1;
@@ -28,6 +26,13 @@ final class OpenOrders {
     private static final int PLACE_SHIFT = 1;
     private static final int PLACE_MASK = 15;
     private static final int INSTRUMENT_SHIFT = 5;
+    private static final int INSTRUMENT_MASK = (1 << 20) - 1;
+
+    // Flags.
+    /** The order has been reduced or amended, so {@link Amends} knows its total. */
+    static final int CHANGED = 1 << 30;
+    /** A cancel has been let past a limit for the order's sake. */
+    static final int CANCELLING = 1 << 29;
 
     // Longs.
     private static final int PRICE = 2;
@@ -97,13 +102,63 @@ final class OpenOrders {
     void countFill(int order, long lots, long improvement) {
         long record = pool.edit(order);
         long filled = filled(record) + lots;
-        long sum = improvement(record) + improvement;
+        long before = improvement(record);
+        long sum = before + improvement;
         if (getInt(record, TOTALS) == Pool.NONE) {
             putInt(record, TOTALS, totals.allocateUncleared());
         }
         long sums = totals.edit(getInt(record, TOTALS));
         putLong(sums, FILLED, filled);
-        putLong(sums, IMPROVEMENT, sum < 0 ? Long.MAX_VALUE : sum);
+        putLong(sums, IMPROVEMENT, sum < before ? Long.MAX_VALUE : sum);
+    }
+
+    /** Gives an order that has {@link #openTotals} its amended terms. Its average price stays as it was. */
+    void amend(int order, long price, long open) {
+        long record = pool.edit(order);
+        if (filled(record) != 0 && improvement(record) != Long.MAX_VALUE) {
+            long better = buys(record) ? price - price(record) : price(record) - price;
+            putLong(totals.edit(totalsOf(record)), IMPROVEMENT, plus(improvement(record), better, filled(record)));
+        }
+        putLong(record, PRICE, price);
+        putLong(record, OPEN, open);
+    }
+
+    private static long plus(long improvement, long ticks, long lots) {
+        long product = ticks * lots;
+        long sum = improvement + product;
+        boolean overflows =
+                Math.multiplyHigh(ticks, lots) != product >> 63 || ((improvement ^ sum) & (product ^ sum)) < 0;
+        return overflows ? Long.MAX_VALUE : sum;
+    }
+
+    /** The row of an order's totals, which it is given if it has none. It keeps the row until it closes. */
+    int openTotals(int order) {
+        if (totalsOf(view(order)) == Pool.NONE) {
+            putInt(pool.edit(order), TOTALS, totals.allocateUncleared());
+            long sums = totals.edit(totalsOf(view(order)));
+            putLong(sums, FILLED, 0);
+            putLong(sums, IMPROVEMENT, 0);
+        }
+        return totalsOf(view(order));
+    }
+
+    static int totalsOf(long record) {
+        return getInt(record, TOTALS);
+    }
+
+    static boolean has(long record, int flag) {
+        return (getInt(record, BITS) & flag) != 0;
+    }
+
+    void setFlag(int order, int flag) {
+        long record = pool.edit(order);
+        putInt(record, BITS, getInt(record, BITS) | flag);
+    }
+
+    /** The open order that a request names on its instrument, or {@link Pool#NONE}. */
+    int targetOf(Incoming request) {
+        int order = find(request.slot, request.target, Pool.NONE);
+        return instrument(view(order)) == request.instrument ? order : Pool.NONE;
     }
 
     long view(int order) {
@@ -115,7 +170,7 @@ final class OpenOrders {
     }
 
     static int instrument(long record) {
-        return getInt(record, BITS) >>> INSTRUMENT_SHIFT;
+        return getInt(record, BITS) >>> INSTRUMENT_SHIFT & INSTRUMENT_MASK;
     }
 
     static boolean buys(long record) {

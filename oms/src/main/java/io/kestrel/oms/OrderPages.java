@@ -6,6 +6,7 @@ import static io.kestrel.state.Fields.putInt;
 import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.HashIndex;
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -32,10 +33,32 @@ final class OrderPages {
     private final Pool pool;
     private final HashIndex index;
 
+    private final PageGaps gaps;
+
+    /** Its one word says whether the gaps are filed, which they are from the second rules on. */
+    private final LongArray filesGaps;
+
     OrderPages(Memory memory, Accounts accounts) {
         this.accounts = accounts;
         pool = new Pool(memory, WORDS);
         index = new HashIndex(memory);
+        gaps = new PageGaps(memory.since(OmsState.LAYOUT_OF_RULES_2));
+        filesGaps = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
+    }
+
+    void startRules2() {
+        filesGaps.set(0, 1);
+        for (int page = 1; page < pool.limit(); page++) {
+            int slot = getInt(pool.view(page), SLOT);
+            if (slot != Pool.NONE) {
+                gaps.add(slot, gapKey(page, newer(page)), page);
+            }
+        }
+    }
+
+    private long gapKey(int older, int newer) {
+        long key = PageGaps.key(ordinal(older), ordinal(newer));
+        return key == 0 || older == Pool.NONE || filesGaps.get(0) == 0 ? 0 : key;
     }
 
     /** Enters an order whose request is above all of the account's others, and returns its page. */
@@ -55,6 +78,7 @@ final class OrderPages {
         link(slot, newest, page);
         accounts.setInt(slot, Accounts.NEWEST_PAGE, page);
         index.add(hash(slot, request), page);
+        gaps.add(slot, gapKey(newest, page), newest);
         if (newest != Pool.NONE && count(newest) == 0) {
             drop(newest);
         }
@@ -75,10 +99,21 @@ final class OrderPages {
     private void drop(int page) {
         long record = pool.edit(page);
         int slot = getInt(record, SLOT);
+        joinGaps(slot, getInt(record, OLDER), page, getInt(record, NEWER));
         link(slot, getInt(record, OLDER), getInt(record, NEWER));
         index.remove(HashIndex.hash(slot, getLong(record, ORDINAL)), page);
         putInt(record, SLOT, Pool.NONE);
         pool.free(page);
+    }
+
+    private void joinGaps(int slot, int older, int dropped, int newer) {
+        gaps.remove(slot, gapKey(dropped, newer));
+        long before = gapKey(older, dropped);
+        long joined = gapKey(older, newer);
+        if (joined != before) {
+            gaps.remove(slot, before);
+            gaps.add(slot, joined, older);
+        }
     }
 
     /** The order, or {@link Pool#NONE}. Any page will do as {@code likelyPage}, but the right one saves the search. */
@@ -112,7 +147,7 @@ final class OrderPages {
 
     /**
      * An account may have millions of pages, or of numbers between two, so this tries the next numbers and both ends of
-     * the list in step.
+     * the list in step. That ends within a short gap's length, unless the gap is one that is filed.
      */
     private int firstPageFrom(int slot, long request) {
         long wanted = request / NUMBERS;
@@ -123,6 +158,9 @@ final class OrderPages {
         }
         for (long number = request; ordinal(fromOldest) < wanted; number += NUMBERS) {
             int found = findPage(slot, number);
+            if (found == Pool.NONE && number == request) {
+                found = newer(gaps.pageBefore(slot, wanted, this));
+            }
             if (found != Pool.NONE) {
                 return found;
             }

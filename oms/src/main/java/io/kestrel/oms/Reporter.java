@@ -22,6 +22,7 @@ final class Reporter {
     private final Report filled = reportOf(Kind.FILL);
     private final Report cancelled = reportOf(Kind.CANCELLED);
     private final Report reduced = reportOf(Kind.REDUCED);
+    private final Report amended = reportOf(Kind.AMENDED);
     private final Report missed = reportOf(Kind.MISSED);
     private final Report other = new Report();
 
@@ -71,6 +72,14 @@ final class Reporter {
         describe(order, result.quantity, report);
         report.cause = cause;
         sendNumbered(report, account, result.request, result.timeMs);
+    }
+
+    /** Called once the order has its new terms. */
+    void amended(long account, long order, FlatResult result, long cause) {
+        describe(order, 0, amended);
+        amended.quantity = result.quantity;
+        amended.cause = cause;
+        sendNumbered(amended, account, result.request, result.timeMs);
     }
 
     void missed(long account, FlatResult result) {

@@ -119,7 +119,7 @@ final class RequestDesk {
         if (limited && limits.isTooFast(slot, timeMs)) {
             return Outcome.RATE_LIMITED;
         }
-        if (orders.count() >= OpenOrders.MAX_ORDERS) {
+        if (orders.count() >= 50_000_000) {
             return Outcome.OVERLOADED;
         }
         long amount = collateral.forLots(request.instrument, request.buys(), request.price, request.quantity);

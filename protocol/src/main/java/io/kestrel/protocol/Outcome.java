@@ -16,7 +16,7 @@ public enum Outcome {
     ACCOUNT_STOPPED,
     RATE_LIMITED,
     TOO_MANY_ORDERS,
-    /** A stream's disk budget, or the room for orders, is used up. */
+    /** A stream's disk budget, or the account's share of a table, is used up. */
     OVERLOADED,
 
     // Numbering errors, which use up no number.
@@ -31,7 +31,10 @@ public enum Outcome {
     /** A later login has taken over. */
     FENCED,
     /** The gateway's lease ran out. */
-    GATEWAY_LOST;
+    GATEWAY_LOST,
+
+    /** A refusal: an amend may be good till cancelled or post-only, and nothing else. */
+    INVALID_TIF;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

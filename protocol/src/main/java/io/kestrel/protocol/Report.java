@@ -72,8 +72,9 @@ public final class Report {
     /** The order's lots that have traded, this report included. */
     public long filled;
     /**
-     * Ticks times lots by which those fills beat {@link #orderPrice}, at most {@link Long#MAX_VALUE}. A buy's average
-     * price is {@code orderPrice - improvement / filled}; a sell's has a plus.
+     * Ticks times lots by which those fills beat {@link #orderPrice}. A buy's average price is
+     * {@code orderPrice - improvement / filled}; a sell's has a plus. It is negative if the order has since been amended
+     * to a price that they do not meet. Once it has overflowed it stays {@link Long#MAX_VALUE}.
      */
     public long improvement;
 
@@ -274,6 +275,7 @@ public final class Report {
                     case MISNUMBERED -> " request=" + request + answer + " last_request=" + lastRequest;
                     case LOGGED_IN ->
                         " session=" + session + " last_request=" + lastRequest + " last_report=" + lastReport;
-                };
+                }
+                + (timeMs == 0 ? "" : " time_ms=" + timeMs + (kind == Kind.FILL ? " trade_id=" + tradeId() : ""));
     }
 }

@@ -1,0 +1,171 @@
+package io.kestrel.oms;
+
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+
+/**
+ * The reduces and amends of open orders that matching has yet to answer. An order itself has the terms of its last
+ * result, and each amend on its way is a further version that could fill. A reduce only lowers the total.
+ *
+ * <p>Results come in the order of their requests, and a request misses only after its order has closed. So an amend is
+ * forgotten when its order is amended, oldest first, or closes. Orders are addresses from {@link OpenOrders#view}.
+ */
+final class Amends {
+    /** Bounds the work of each request and result for one order. */
+    static final int MAX_FOR_ORDER = 256;
+
+    // What is kept for a changed order, at the row of its totals.
+    private static final int TOTAL_AFTER_ALL = 0;
+    private static final int DEAREST = 1;
+    private static final int CHANGE_WORDS = 2;
+
+    // An amend. An order's are linked from the highest price down.
+    private static final int CHEAPER = 0;
+    private static final int PRICE = 1;
+    private static final int TOTAL = 2;
+    private static final int REQUEST = 3;
+    private static final int WORDS = 4;
+
+    private final Accounts accounts;
+    private final OpenOrders orders;
+    private final LongArray changes;
+    private final Pool pool;
+
+    Amends(Memory memory, Accounts accounts, OpenOrders orders) {
+        this.accounts = accounts;
+        this.orders = orders;
+        changes = memory.array(0);
+        pool = new Pool(memory, WORDS);
+    }
+
+    /** The total that an order, if it stays open, will have once matching has taken all that has been sent for it. */
+    long totalAfterAll(long order) {
+        return OpenOrders.has(order, OpenOrders.CHANGED)
+                ? changes.get(indexOf(order) + TOTAL_AFTER_ALL)
+                : orders.filled(order) + OpenOrders.open(order);
+    }
+
+    /** Likewise its price. */
+    long priceAfterAll(long order) {
+        int newest = Pool.NONE;
+        for (int amend = dearest(order); amend != Pool.NONE; amend = cheaper(amend)) {
+            newest = request(amend) > request(newest) ? amend : newest;
+        }
+        return newest == Pool.NONE ? OpenOrders.price(order) : price(newest);
+    }
+
+    void setTotalAfterAll(int order, long total) {
+        track(order);
+        changes.set(indexOf(orders.view(order)) + TOTAL_AFTER_ALL, total);
+    }
+
+    private void track(int order) {
+        long record = orders.view(order);
+        if (!OpenOrders.has(record, OpenOrders.CHANGED)) {
+            long total = totalAfterAll(record);
+            changes.grow((orders.openTotals(order) + 1) * CHANGE_WORDS);
+            changes.set(indexOf(record) + TOTAL_AFTER_ALL, total);
+            changes.set(indexOf(record) + DEAREST, Pool.NONE);
+            orders.setFlag(order, OpenOrders.CHANGED);
+        }
+    }
+
+    /** Adds a version of an order, and returns it. */
+    int add(int order, Incoming request) {
+        track(order);
+        long record = orders.view(order);
+        int dearer = Pool.NONE;
+        int cheaper = dearest(record);
+        for (; price(cheaper) > request.price; cheaper = cheaper(cheaper)) {
+            dearer = cheaper;
+        }
+        int amend = pool.allocateUncleared();
+        pool.set(amend, CHEAPER, cheaper);
+        pool.set(amend, PRICE, request.price);
+        pool.set(amend, TOTAL, request.quantity);
+        pool.set(amend, REQUEST, request.number);
+        link(record, dearer, amend);
+        accounts.addExtra(request.slot, Accounts.PENDING_AMENDS, 1);
+        return amend;
+    }
+
+    void remove(int slot, long order, int amend) {
+        int dearer = Pool.NONE;
+        for (int at = dearest(order); at != amend; at = cheaper(at)) {
+            dearer = at;
+        }
+        link(order, dearer, cheaper(amend));
+        pool.free(amend);
+        accounts.addExtra(slot, Accounts.PENDING_AMENDS, -1);
+    }
+
+    /** Call it before lots that have filled or been cancelled are taken off an order. */
+    void onTaken(int slot, long order, long lots) {
+        while (dearest(order) != Pool.NONE && lots == OpenOrders.open(order)) {
+            remove(slot, order, dearest(order));
+        }
+    }
+
+    /** Call it after a reduction that leaves the order open. One that was sent under the first rules was not counted. */
+    void onReduced(int order) {
+        long record = orders.view(order);
+        long total = orders.filled(record) + OpenOrders.open(record);
+        if (dearest(record) == Pool.NONE && totalAfterAll(record) > total) {
+            setTotalAfterAll(order, total);
+        }
+    }
+
+    private void link(long order, int dearer, int amend) {
+        if (dearer == Pool.NONE) {
+            changes.set(indexOf(order) + DEAREST, amend);
+        } else {
+            pool.set(dearer, CHEAPER, amend);
+        }
+    }
+
+    /** The amend that the order's next "amended" answers, or {@link Pool#NONE}, whose fields read as zero. */
+    int oldest(long order) {
+        int oldest = dearest(order);
+        for (int amend = oldest; amend != Pool.NONE; amend = cheaper(amend)) {
+            oldest = request(amend) < request(oldest) ? amend : oldest;
+        }
+        return oldest;
+    }
+
+    int countFor(long order) {
+        int count = 0;
+        for (int amend = dearest(order); amend != Pool.NONE; amend = cheaper(amend)) {
+            count++;
+        }
+        return count;
+    }
+
+    int dearest(long order) {
+        return OpenOrders.has(order, OpenOrders.CHANGED) ? (int) changes.get(indexOf(order) + DEAREST) : Pool.NONE;
+    }
+
+    int cheaper(int amend) {
+        return (int) pool.get(amend, CHEAPER);
+    }
+
+    long price(int amend) {
+        return pool.get(amend, PRICE);
+    }
+
+    long total(int amend) {
+        return pool.get(amend, TOTAL);
+    }
+
+    long request(int amend) {
+        return pool.get(amend, REQUEST);
+    }
+
+    int count() {
+        return pool.size();
+    }
+
+    private static int indexOf(long order) {
+        return OpenOrders.totalsOf(order) * CHANGE_WORDS;
+    }
+}

@@ -1,0 +1,169 @@
+package io.kestrel.oms;
+
+import static io.kestrel.oms.RefusedException.refuseIf;
+
+import io.kestrel.protocol.Capacity;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+
+/**
+ * How many rows each table may have. They follow from the memory that the log says the smallest member has, so every
+ * replica refuses the same requests, and before any runs out.
+ */
+@SuppressWarnings("EnumOrdinal") // Tables are stored as they are sent.
+final class Capacities {
+    /**
+     * What a table costs.
+     *
+     * @param rowBytes the most that a row takes, with all that it may come to need in other tables
+     * @param weight its part of the memory
+     * @param maxRows what its arrays can address
+     */
+    private record Size(int rowBytes, int weight, long maxRows) {}
+
+    private static final Capacity[] TABLES = Capacity.values();
+
+    // For each table.
+    /** Zero until the memory is known or an operator has set it. */
+    private static final int ROWS = 0;
+
+    private static final int OPERATORS_ROWS = 1;
+    private static final int IGNORES_MEMORY = 2;
+    private static final int TABLE_WORDS = 3;
+
+    // Of the members.
+    private static final int OWN_BYTES = 0;
+    private static final int MATCHING_ORDERS = 1;
+    private static final int MATCHING_GROUPS = 2;
+
+    private final LongArray tables;
+    private final LongArray members;
+
+    Capacities(Memory memory) {
+        tables = memory.array(TABLES.length * TABLE_WORDS);
+        members = memory.array(3);
+    }
+
+    private Size size(Capacity table) {
+        return switch (table) {
+            // The order 32, its totals and changes 32, a page 88 and the gap before it 48, the holding for its
+            // proceeds 56, and its request and its cancel while they wait 48.
+            case OPEN_ORDERS -> new Size(withReserve(304), 50, 48_000_000);
+            case PENDING_AMENDS -> new Size(withReserve(56), 2, 16_000_000);
+            case ACCOUNTS -> new Size(1_224, 15, 8_000_000);
+            case HOLDINGS -> new Size(withReserve(56), 11, 160_000_000);
+            case WAITING_REQUESTS -> new Size(48 * (int) Math.max(1, members.get(MATCHING_GROUPS)), 4, 8_000_000);
+            case NOTE_BYTES -> new Size(1, 10, 4L << 30);
+            case RECORD_BYTES -> new Size(1, 8, 4L << 30);
+        };
+    }
+
+    private static int withReserve(int bytes) {
+        return bytes + bytes / 4;
+    }
+
+    long of(Capacity table) {
+        long rows = get(table, ROWS);
+        return rows != 0 ? rows : size(table).maxRows;
+    }
+
+    /**
+     * Whether an account that holds some rows of a shared table may have another: it may while it holds fewer than are
+     * free. So the largest holders are refused first, and the smallest last. The table has a reserve of a quarter of
+     * its capacity, so that below the capacity no account with up to a quarter is refused.
+     */
+    boolean admits(Capacity table, long held, long used) {
+        long capacity = of(table);
+        return held < capacity + capacity / 4 - used;
+    }
+
+    /** Zero while it is unknown. */
+    long memoryBytes() {
+        return members.get(OWN_BYTES);
+    }
+
+    /** This group's part of the orders that the smallest matching node has room for. Zero while it is unknown. */
+    long matchingOrders() {
+        return members.get(MATCHING_ORDERS);
+    }
+
+    int matchingGroups() {
+        return (int) members.get(MATCHING_GROUPS);
+    }
+
+    /** Zero for a table that follows the memory. */
+    long setByOperator(Capacity table) {
+        return get(table, OPERATORS_ROWS);
+    }
+
+    void setMemory(long ownBytes, long matchingOrders, int matchingGroups) {
+        members.set(OWN_BYTES, ownBytes);
+        members.set(MATCHING_ORDERS, matchingOrders);
+        members.set(MATCHING_GROUPS, matchingGroups);
+        divide();
+    }
+
+    /** Zero rows make the table follow the memory again. What it takes is taken from those that do. */
+    void set(Capacity table, long rows, boolean ignoreMemory) {
+        Size size = size(table);
+        refuseIf(rows < 0 || rows > size.maxRows, table.label() + " can be from 0 to " + size.maxRows);
+        long fitting = Math.min(matchingLimit(table), (spareBytes() + bytesSetFor(table)) / size.rowBytes);
+        refuseIf(
+                !ignoreMemory && rows > Math.max(fitting, 0),
+                "the smallest member's memory fits " + Math.max(fitting, 0) + " " + table.label() + " at most");
+        put(table, OPERATORS_ROWS, rows);
+        put(table, IGNORES_MEMORY, ignoreMemory && rows != 0 ? 1 : 0);
+        divide();
+    }
+
+    /** If the memory has shrunk below what operators have set, their tables shrink in proportion. */
+    private void divide() {
+        int weights = 0;
+        for (Capacity table : TABLES) {
+            weights += setByOperator(table) == 0 ? size(table).weight : 0;
+        }
+        long spare = spareBytes();
+        for (Capacity table : TABLES) {
+            Size size = size(table);
+            long rows = setByOperator(table);
+            if (rows == 0) {
+                rows = Math.min(size.maxRows, spare / weights * size.weight / size.rowBytes);
+            } else if (spare < 0 && get(table, IGNORES_MEMORY) == 0) {
+                rows = (long) (rows * ((double) usableBytes() / (usableBytes() - spare)));
+            }
+            put(
+                    table,
+                    ROWS,
+                    get(table, IGNORES_MEMORY) != 0 ? rows : Math.max(1, Math.min(rows, matchingLimit(table))));
+        }
+    }
+
+    private long matchingLimit(Capacity table) {
+        return table == Capacity.OPEN_ORDERS && matchingOrders() != 0 ? matchingOrders() / 5 * 4 : Long.MAX_VALUE;
+    }
+
+    /** A snapshot whose disk stalls may save 9/8 of the state besides. */
+    private long usableBytes() {
+        return (memoryBytes() == 0 ? Long.MAX_VALUE : memoryBytes()) / 17 * 8;
+    }
+
+    private long spareBytes() {
+        long spare = usableBytes();
+        for (Capacity table : TABLES) {
+            spare -= bytesSetFor(table);
+        }
+        return spare;
+    }
+
+    private long bytesSetFor(Capacity table) {
+        return get(table, IGNORES_MEMORY) != 0 ? 0 : setByOperator(table) * size(table).rowBytes;
+    }
+
+    private long get(Capacity table, int word) {
+        return tables.get(table.ordinal() * TABLE_WORDS + word);
+    }
+
+    private void put(Capacity table, int word, long value) {
+        tables.set(table.ordinal() * TABLE_WORDS + word, value);
+    }
+}
