@@ -24,9 +24,7 @@ final class Capacities {
     private static final Capacity[] TABLES = Capacity.values();
 
     // For each table.
-    /** Zero until the memory is known or an operator has set it. */
     private static final int ROWS = 0;
-
     private static final int OPERATORS_ROWS = 1;
     private static final int IGNORES_MEMORY = 2;
     private static final int TABLE_WORDS = 3;
@@ -62,9 +60,13 @@ final class Capacities {
         return bytes + bytes / 4;
     }
 
+    void startRules2() {
+        divide();
+    }
+
+    /** Only the second rules have capacities. */
     long of(Capacity table) {
-        long rows = get(table, ROWS);
-        return rows != 0 ? rows : size(table).maxRows;
+        return get(table, ROWS);
     }
 
     /**
