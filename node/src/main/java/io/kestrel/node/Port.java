@@ -50,6 +50,12 @@ final class Port implements Link.Listener {
         return refused.contains(key);
     }
 
+    /** Runs last in a turn, so that orders go first. Returns whether work is left. */
+    boolean poll(long nowNs) {
+        enforceRevocations();
+        return false;
+    }
+
     void enforceRevocations() {
         Set<Identity> revoked = parts.host().revoked();
         if (revoked.size() != revocationsEnforced) {

@@ -1,12 +1,20 @@
 package io.kestrel.protocol;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The bus's commands and its query, each answered with a {@link Cursors}. */
 public sealed interface BusCall {
     Codec<BusCall> CODEC = Codec.of(BusCall.class);
 
+    /** The names of the venue's own streams on the bus. Any other is a guest's. */
+    Pattern VENUE_STREAM = Pattern.compile("(results|trades|changes)-[0-9]+");
+
     String stream();
+
+    static boolean isGuestStream(String stream) {
+        return !VENUE_STREAM.matcher(stream).matches();
+    }
 
     /** Whether a consumer's name is that of a ledger or an order-management group. Only nodes commit those cursors. */
     static boolean isReserved(String consumer) {
