@@ -13,9 +13,14 @@ import io.kestrel.simulator.Rehearsal;
 import io.kestrel.stream.BusAccess;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Runs a member of order management, matching or the bus. */
 final class ReplicaProcess {
+    /** Less than a stopping node is given before it is killed. */
+    private static final int RETIRE_SECONDS = 3;
+
     private ReplicaProcess() {}
 
     static void run(NodeStart start) throws IOException {
@@ -24,6 +29,7 @@ final class ReplicaProcess {
             start.watch().onGrowth(start.loop(), node::onGrowth);
             start.probes().add(start.loop(), node::measure);
             rehearseFailover(start);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> retire(start.loop(), node), "retire"));
             start.serve(caller -> node.refuses(caller) ? Endpoints.REVOKED : "");
         }
     }
@@ -39,6 +45,20 @@ final class ReplicaProcess {
         Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
         BusAccess kafka = new KafkaEndpoints(start.cluster().kafka(), margin, loop, loop::log);
         return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness, kafka));
+    }
+
+    /** Hands over first, and closes the sockets at once, which the JVM would leave open for 300 ms more. */
+    private static void retire(EventLoop loop, Node node) {
+        CompletableFuture<Boolean> retired = new CompletableFuture<>();
+        loop.execute(() -> loop.add(nowNs -> {
+            if (node.retire()) {
+                retired.complete(true);
+            }
+            return false;
+        }));
+        retired.thenRunAsync(loop::close)
+                .completeOnTimeout(null, RETIRE_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** It takes about a second of one core, which is not worth it where nodes share cores. */

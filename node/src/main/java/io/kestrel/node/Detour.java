@@ -1,103 +1,117 @@
 package io.kestrel.node;
 
-import io.kestrel.client.NodeConnection;
-import io.kestrel.platform.Key;
-import io.kestrel.protocol.Codec;
-import io.kestrel.protocol.Member;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.kestrel.replication.Backoff;
+import io.kestrel.replication.PeerMessage.Reach;
+import io.kestrel.replication.Replica;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Hands leadership to a member that can reach a receiver which this leader cannot. Both groups then have a majority, so
- * neither would hold an election. A receiver that no member reaches causes none here either.
+ * Hands leadership to a member that is in touch with more of the cluster than this leader is. The leader still has its
+ * majority, so nothing else would replace it. What no member reaches causes no handover.
+ *
+ * <p>Each follower tells the leader whose leaders it hears, which processes it hears, and which of those say that they
+ * do not hear the leader.
  */
 final class Detour {
-    /** The streams whose other end has no leader that a member can see. */
-    record Blind(List<String> streams) {
-        static final Codec<Blind> CODEC = Codec.of(Blind.class);
-    }
+    private static final long LOOK_NS = 50_000_000;
 
-    private static final long LOOK_NS = 250_000_000;
+    /** A caller asks every member twice a second. */
+    private static final long CALLER_NS = 1_200_000_000;
 
-    /** Far longer than the other group takes to elect a leader and announce it. */
-    private static final long FIRST_PATIENCE_NS = 1_000_000_000;
+    /** A stranded caller says so ten times a second. */
+    private static final long STRANDED_NS = 250_000_000;
 
-    private static final long LAST_PATIENCE_NS = 64 * FIRST_PATIENCE_NS;
-    private static final Duration ANSWER = Duration.ofSeconds(1);
-
+    private final Replica replica;
     private final Parts parts;
     private final Routes routes;
-    private final Key key;
-    private final List<NodeConnection> asked = new ArrayList<>();
-    private long nextLookNs;
-    private long blindSinceNs;
-    private long handedOverNs;
-    private long patienceNs = FIRST_PATIENCE_NS;
+    private final Map<String, Long> callers = new TreeMap<>();
+    private final Map<String, Long> stranded = new TreeMap<>();
+    private final Backoff backoff = new Backoff();
+    private final long timeoutNs;
+    private long lookedNs;
 
-    Detour(Parts parts, Routes routes, Key key) {
+    /** What followers say before this may be about another leader, or about a pause of this one. */
+    private long settledNs;
+
+    private long lastBestNs;
+
+    Detour(Parts parts, Routes routes) {
+        this.replica = parts.replica();
         this.parts = parts;
         this.routes = routes;
-        this.key = key;
-        this.nextLookNs = parts.platform().nanoTime();
-        this.blindSinceNs = nextLookNs;
-        this.handedOverNs = nextLookNs;
+        this.timeoutNs = TimeUnit.MILLISECONDS.toNanos(parts.config().tuning().electionTimeoutMs());
+        this.lookedNs = parts.platform().nanoTime();
+        this.settledNs = lookedNs;
+        this.lastBestNs = lookedNs;
     }
 
-    Blind blind() {
-        return new Blind(routes.outOfSight());
+    /** Outsiders have no say in who leads, or any key could cause elections. */
+    void onWatch(Identity caller, boolean isStranded) {
+        if (caller.scope() == Scope.NODE) {
+            callers.put(caller.subject(), parts.platform().nanoTime());
+            if (isStranded) {
+                stranded.put(caller.subject(), parts.platform().nanoTime());
+            }
+        }
     }
 
     void poll(long nowNs) {
-        if (nowNs - nextLookNs < 0) {
+        if (nowNs - lookedNs < LOOK_NS) {
             return;
         }
-        nextLookNs = nowNs + LOOK_NS;
-
-        if (nowNs - handedOverNs > 2 * LAST_PATIENCE_NS) {
-            patienceNs = FIRST_PATIENCE_NS;
+        if (!replica.isLeading() || nowNs - lookedNs > STRANDED_NS) {
+            settledNs = nowNs + STRANDED_NS + LOOK_NS;
         }
-        if (!parts.replica().isLeading() || routes.outOfSight().isEmpty()) {
-            blindSinceNs = nowNs;
-            hangUp();
-        } else if (nowNs - blindSinceNs >= patienceNs) {
-            blindSinceNs = nowNs;
-            hangUp();
-            parts.replica().members().stream()
-                    .filter(member -> !member.name().equals(parts.replica().name()))
-                    .forEach(this::ask);
+        lookedNs = nowNs;
+        callers.values().removeIf(heardNs -> nowNs - heardNs > CALLER_NS);
+        stranded.values().removeIf(heardNs -> nowNs - heardNs > STRANDED_NS);
+        Reach own = new Reach(routes.outOfSight(), List.copyOf(callers.keySet()), List.copyOf(stranded.keySet()));
+        replica.report(own);
+        Optional<Map.Entry<String, Reach>> better = nowNs - settledNs < 0 ? Optional.empty() : bestHeir(own);
+        if (better.isEmpty()) {
+            lastBestNs = nowNs;
+        } else if (backoff.allows(nowNs)) {
+            consider(better.get().getKey(), better.get().getValue(), own, nowNs);
         }
-    }
-
-    private void ask(Member member) {
-        NodeConnection connection = new NodeConnection(parts.platform(), member, key);
-        asked.add(connection);
-        // A member that has not answered by the next round is no candidate.
-        var unused = connection
-                .control(NodeMessage.GetBlindSpots::new, ANSWER)
-                .thenAccept(body -> consider(member, Blind.CODEC.decode(body).streams()));
     }
 
     /** Only a member that is strictly better off will do, so that leadership cannot go round in a circle. */
-    private void consider(Member member, List<String> theirs) {
-        List<String> own = routes.outOfSight();
-        if (own.size() > theirs.size()
-                && own.containsAll(theirs)
-                && parts.replica()
-                        .control(new NodeMessage.TransferLeadership(0, member.name()))
-                        .isEmpty()) {
-            parts.platform()
-                    .log("handing over to " + member.name() + ", because this node cannot reach the other end of "
-                            + own);
-            // A link that comes and goes must not cause an election each time.
-            handedOverNs = parts.platform().nanoTime();
-            patienceNs = Math.min(2 * patienceNs, LAST_PATIENCE_NS);
-        }
+    private Optional<Map.Entry<String, Reach>> bestHeir(Reach own) {
+        return replica.reachOfHeirs().entrySet().stream()
+                .filter(heir -> own.blind().containsAll(heir.getValue().blind()))
+                .filter(heir -> heir.getValue().blind().size() < own.blind().size() || gain(own, heir.getValue()) > 0)
+                .max(Comparator.comparing((Map.Entry<String, Reach> heir) ->
+                                -heir.getValue().blind().size())
+                        .thenComparingLong(heir -> gain(own, heir.getValue())));
     }
 
-    private void hangUp() {
-        asked.forEach(NodeConnection::close);
-        asked.clear();
+    /** How many more of the cluster's processes a follower would serve. */
+    private static long gain(Reach own, Reach theirs) {
+        return theirs.stranded().size()
+                - own.callers().stream()
+                        .filter(caller -> !theirs.callers().contains(caller))
+                        .count();
+    }
+
+    private void consider(String heir, Reach theirs, Reach own, long nowNs) {
+        // A cut between two leaders shows at both ends. The sender waits longer, so that one handover is enough.
+        boolean called = gain(own, theirs) > 0;
+        if (nowNs - lastBestNs >= (called ? timeoutNs : 3 * timeoutNs)
+                && replica.control(new NodeMessage.TransferLeadership(0, heir)).isEmpty()) {
+            parts.platform()
+                    .log("handing over to " + heir + ", because this node "
+                            + (called
+                                    ? "is not heard by " + theirs.stranded()
+                                    : "cannot reach the other end of " + own.blind()));
+            backoff.onUsed(nowNs);
+        }
     }
 }

@@ -28,9 +28,15 @@ final class Lead {
         return announced.leading();
     }
 
-    void onWatch(Session session) {
+    void onWatch(Session session, NodeMessage.Watch watch) {
         session.watching = true;
-        session.send(announced);
+        duties.detour().onWatch(session.link.identity(), watch.stranded());
+        session.send(new NodeMessage.Leadership(
+                announced.term(), announced.leading(), announced.members(), replica.isFollowing()));
+    }
+
+    void onWatch(Session session) {
+        onWatch(session, new NodeMessage.Watch(false));
     }
 
     /** Called before anything that a leader alone may do, so that nothing is done under a term that has ended. */

@@ -25,6 +25,8 @@ import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Repairer;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One replica of order management, matching or the bus: its parts and its duty cycle. */
 public final class Node {
@@ -65,9 +67,9 @@ public final class Node {
         valve = new Valve(parts, pressures);
         requests = new Requests(parts, pressures, valve);
         feeds = new Feeds(parts);
-        detour = new Detour(parts, routes, key);
-        Upkeep upkeep = new Upkeep(parts, valve, detour, disk);
-        port = new Port(parts, routes, new Duties(requests, feeds, upkeep), this::status);
+        detour = new Detour(parts, routes);
+        Upkeep upkeep = new Upkeep(parts, valve, disk);
+        port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::status);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, port);
         platform.add(this::run);
@@ -83,9 +85,16 @@ public final class Node {
         routes.onGrowth(grown);
     }
 
+    /** See {@link Replica#retire}. */
+    public boolean retire() {
+        return replica.retire();
+    }
+
     public NodeStatus status() {
         return replica.status(
-                routes.intakeTrouble(),
+                Stream.of(routes.intakeTrouble(), pressures.diskTrouble())
+                        .filter(trouble -> !trouble.isEmpty())
+                        .collect(Collectors.joining("; ")),
                 parts.host().isPaused() ? NodeStatus.NO_DIGEST : parts.host().digest(),
                 routes.outputs(),
                 parts.host().inputs());
@@ -140,6 +149,7 @@ public final class Node {
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
+        replica.setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
             valve.poll(nowNs);
             requests.poll(nowNs);

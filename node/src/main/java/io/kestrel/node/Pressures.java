@@ -12,14 +12,27 @@ final class Pressures {
         this.routes = routes;
     }
 
-    /** The worst of this node's disk, its log, its streams and the bus behind them. Orders and reports are apart. */
-    Pressure overall() {
-        long budgetBytes = parts.config().tuning().streamBudgetBytes();
-        long reserveBytes = Math.min(budgetBytes / 10, 1L << 30);
+    /** From the room that is left on this node's disk. */
+    Pressure ofOwnDisk() {
+        long reserveBytes = reserveBytes();
         long freeBytes = parts.buffers().freeBytes();
-        Pressure worst = freeBytes < reserveBytes || parts.replica().isLogFull()
+        return freeBytes < reserveBytes
                 ? Pressure.FULL
                 : freeBytes < 2 * reserveBytes ? Pressure.CANCEL_ONLY : Pressure.NONE;
+    }
+
+    /** For the node's status. Empty while the disk has room. */
+    String diskTrouble() {
+        return ofOwnDisk() == Pressure.NONE
+                ? ""
+                : "room on its disk, which has " + (parts.buffers().freeBytes() >> 20) + " MiB free and needs "
+                        + ((2 * reserveBytes()) >> 20);
+    }
+
+    /** The worst of the group's disks and logs, its streams and the bus behind them. Orders and reports are apart. */
+    Pressure overall() {
+        long budgetBytes = parts.config().tuning().streamBudgetBytes();
+        Pressure worst = parts.replica().diskPressure();
         for (Route route : routes.all().values()) {
             String stream = route.buffer.name();
             if (parts.kind().equals("bus") || stream.startsWith("receipts-")) {
@@ -37,5 +50,9 @@ final class Pressures {
         return route == null
                 ? Pressure.NONE
                 : route.pressure(parts.config().tuning().streamBudgetBytes()).worse(route.receiverPressure());
+    }
+
+    private long reserveBytes() {
+        return Math.min(parts.config().tuning().streamBudgetBytes() / 10, 1L << 30);
     }
 }

@@ -21,12 +21,10 @@ final class Upkeep {
 
     private final Parts parts;
     private final Valve valve;
-    private final Detour detour;
     private final Disk disk;
     private final SnapshotDownloads downloads;
 
-    Upkeep(Parts parts, Valve valve, Detour detour, Disk disk) {
-        this.detour = detour;
+    Upkeep(Parts parts, Valve valve, Disk disk) {
         this.parts = parts;
         this.valve = valve;
         this.disk = disk;
@@ -38,8 +36,6 @@ final class Upkeep {
         String refusal = "";
         if (request instanceof NodeMessage.GetRules) {
             reply.accept(Rules.CODEC.encode(parts.host().machine().rules()));
-        } else if (request instanceof NodeMessage.GetBlindSpots) {
-            reply.accept(Detour.Blind.CODEC.encode(detour.blind()));
         } else if (session.scope() != Scope.ADMIN) {
             refusal = "this needs an admin key";
         } else if (request instanceof NodeMessage.ReadSnapshot read) {

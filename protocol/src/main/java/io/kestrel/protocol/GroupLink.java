@@ -13,13 +13,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * A link to whichever member leads a group. It keeps a standby link to every member, and members announce their
  * leadership on these, so a failover costs no connecting and no searching.
+ *
+ * <p>A leader may fall silent here and yet keep its group. The members that are heard are then told, so that one of them
+ * can take over, and a reader goes on from one of them meanwhile.
  */
 public final class GroupLink {
     private static final long PROBE_NS = 500_000_000;
     private static final long SILENT_NS = 3_000_000_000L;
 
+    /** A silent leader is asked this often. Counting these questions, not time, allows for a pause of this process. */
+    private static final long QUICK_PROBE_NS = 100_000_000;
+
+    /** The leader is out of sight after this many, which outlasts both an election and a lost packet. */
+    private static final int LOST_PROBES = 4;
+
+    /** A process that has just started may take this many more to connect. */
+    private static final int START_PROBES = 10;
+
     /** Hears the leader. */
     public interface Listener {
+        /** Whether a leader that is out of sight holds anything up. */
+        default boolean needsLeader() {
+            return true;
+        }
+
+        /** Whether a follower can stand in for a leader that is out of sight. It is then treated as the leader. */
+        default boolean takesStandIn() {
+            return false;
+        }
+
         /** Whatever was sent earlier may be lost, and will not be answered. See {@link GroupLink#hasLeader}. */
         void onLeaderChange();
 
@@ -39,6 +61,11 @@ public final class GroupLink {
 
     private static final Listener NOBODY = new Listener() {
         @Override
+        public boolean needsLeader() {
+            return false;
+        }
+
+        @Override
         public void onLeaderChange() {}
 
         @Override
@@ -52,12 +79,16 @@ public final class GroupLink {
     private final Map<Member, Standby> standbys = new LinkedHashMap<>();
     private @Nullable Members everyone;
     private @Nullable Link leader;
+    private boolean standingIn;
     private long term;
+    private int missedProbes = -START_PROBES;
+    private long quickProbeNs;
 
     public GroupLink(Platform platform, List<Member> members, Key key, Listener listener) {
         this.platform = platform;
         this.key = key;
         this.listener = listener;
+        this.quickProbeNs = platform.nanoTime();
         members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
     }
 
@@ -73,9 +104,19 @@ public final class GroupLink {
     }
 
     public void poll(long nowNs) {
-        for (Standby standby : standbys.values()) {
-            standby.poll(nowNs);
+        boolean quick = nowNs - quickProbeNs >= QUICK_PROBE_NS;
+        if (quick) {
+            quickProbeNs = nowNs;
+            missedProbes = Math.min(missedProbes + 1, LOST_PROBES);
         }
+        for (Standby standby : standbys.values()) {
+            standby.poll(nowNs, quick);
+        }
+    }
+
+    /** Whether there is a leader, and it has been heard lately. */
+    public boolean isInSight() {
+        return leader != null && missedProbes < LOST_PROBES;
     }
 
     public boolean hasLeader() {
@@ -117,12 +158,18 @@ public final class GroupLink {
 
     private void onLeadership(Link link, NodeMessage.Leadership claim) {
         // With no leader in sight a lower term is believed too: the group may have been restored from a backup.
-        if (claim.leading() && (leader == null || claim.term() > term)) {
+        if (claim.leading() && standingIn && link.equals(leader)) {
+            term = claim.term();
+            standingIn = false;
+        } else if (claim.leading() && (leader == null || standingIn || claim.term() > term)) {
             term = claim.term();
             adopt(claim.members());
             follow(link);
-        } else if (!claim.leading() && link.equals(leader)) {
+        } else if (!claim.leading() && link.equals(leader) && !(standingIn && claim.following())) {
             follow(null);
+        } else if (claim.following() && missedProbes == LOST_PROBES && listener.takesStandIn()) {
+            follow(link);
+            standingIn = true;
         }
     }
 
@@ -136,7 +183,16 @@ public final class GroupLink {
             leader.close();
         }
         leader = link;
+        standingIn = false;
+        if (link != null) {
+            onLeaderHeard();
+        }
         listener.onLeaderChange();
+    }
+
+    private void onLeaderHeard() {
+        missedProbes = 0;
+        quickProbeNs = platform.nanoTime();
     }
 
     private final class Standby implements Link.Listener {
@@ -151,15 +207,16 @@ public final class GroupLink {
             this.dialer = new Dialer(platform, member.address(), key, this);
         }
 
-        void poll(long nowNs) {
+        void poll(long nowNs, boolean quick) {
             dialer.poll(nowNs);
             Link link = dialer.link();
-            if (link != null && nowNs - probedNs > PROBE_NS) {
+            boolean lost = missedProbes == LOST_PROBES && (listener.needsLeader() || listener.takesStandIn());
+            if (link != null && (nowNs - probedNs > PROBE_NS || (quick && (lost || link.equals(leader))))) {
                 if (probedNs - heardNs > SILENT_NS) {
                     dialer.redial();
                 }
                 probedNs = nowNs;
-                send(link, new NodeMessage.Watch());
+                send(link, new NodeMessage.Watch(lost && listener.needsLeader()));
             }
         }
 
@@ -176,7 +233,7 @@ public final class GroupLink {
         public void onOpen(Link link) {
             heardNs = platform.nanoTime();
             probedNs = heardNs;
-            send(link, new NodeMessage.Watch());
+            send(link, new NodeMessage.Watch(false));
             if (everyone != null) {
                 everyone.onOpen(link);
             }
@@ -185,6 +242,9 @@ public final class GroupLink {
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
             heardNs = platform.nanoTime();
+            if (link.equals(leader)) {
+                onLeaderHeard();
+            }
             NodeMessage message = NodeMessage.CODEC.decode(frame);
             if (message instanceof NodeMessage.Rejected rejected
                     && rejected.call() == NodeMessage.Rejected.WHOLE_LINK) {

@@ -9,13 +9,29 @@ public sealed interface NodeMessage {
     int FIRST_TAG = 32;
     Codec<NodeMessage> CODEC = Codec.of(NodeMessage.class);
 
-    /** Asks for a {@link Leadership} now and after every change. */
+    /**
+     * Asks for a {@link Leadership} now and after every change.
+     *
+     * @param stranded the caller needs the leader and hears none. Only a node's key is believed
+     */
     @Tag(32)
-    record Watch() implements NodeMessage {}
+    record Watch(@Since(2) boolean stranded) implements NodeMessage {}
 
-    /** A node leads once it has applied all that earlier terms committed. Of two claims, the higher term is right. */
+    /**
+     * A node leads once it has applied all that earlier terms committed. Of two claims, the higher term is right.
+     *
+     * @param following it hears a leader and keeps up with it, so readers can read from it. A change is not announced
+     */
     @Tag(33)
-    record Leadership(long term, boolean leading, List<Member> members) implements NodeMessage {}
+    record Leadership(
+            long term,
+            boolean leading,
+            List<Member> members,
+            @Since(2) boolean following) implements NodeMessage {
+        public Leadership(long term, boolean leading, List<Member> members) {
+            this(term, leading, members, false);
+        }
+    }
 
     /** Any node answers with {@link Status}. */
     @Tag(34)
@@ -185,10 +201,6 @@ public sealed interface NodeMessage {
     /** Any replica answers with its {@link Rules}. */
     @Tag(74)
     record GetRules(long call) implements Upkeep {}
-
-    /** A leader asks a member of its own group which streams' other ends it cannot reach. */
-    @Tag(79)
-    record GetBlindSpots(long call) implements Upkeep {}
 
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {

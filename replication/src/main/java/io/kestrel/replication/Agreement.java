@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Codec;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,26 +11,34 @@ import java.util.TreeMap;
 final class Agreement {
     private static final int CHECKS_KEPT = 256;
 
-    private final String self;
+    /**
+     * A digest that a majority had. Each check entry carries its leader's latest, so a node that replays the log is
+     * compared with members that are no longer there.
+     */
+    record Confirmed(long index, long digest) {
+        static final Codec<Confirmed> CODEC = Codec.of(Confirmed.class);
+        static final Confirmed NONE = new Confirmed(0, 0);
+    }
+
     private final Membership membership;
-    private final NavigableMap<Long, Map<String, Long>> digests = new TreeMap<>();
-    private long confirmedIndex;
+    private final NavigableMap<Long, Long> own = new TreeMap<>();
+    private final NavigableMap<Long, Map<String, Long>> others = new TreeMap<>();
+    private Confirmed confirmed = Confirmed.NONE;
     private long disputedIndex;
     private long contradictedIndex;
 
-    Agreement(String self, Membership membership) {
-        this.self = self;
+    Agreement(Membership membership) {
         this.membership = membership;
     }
 
     /** The last check at which a majority had this node's digest. */
-    long confirmedIndex() {
-        return confirmedIndex;
+    Confirmed confirmed() {
+        return confirmed;
     }
 
-    /** Whether some member has differed since then, so that it is not yet known who is right. */
+    /** Whether some digest has differed since then, so that it is not yet known who is right. */
     boolean isDisputed() {
-        return disputedIndex > confirmedIndex;
+        return disputedIndex > confirmed.index;
     }
 
     /** A check at which a majority agreed on another digest, or 0. */
@@ -37,23 +46,63 @@ final class Agreement {
         return contradictedIndex;
     }
 
-    void record(String member, long index, long digest) {
-        Map<String, Long> reports = digests.computeIfAbsent(index, key -> new HashMap<>());
-        reports.put(member, digest);
-        Long own = reports.get(self);
-        if (own != null) {
-            if (!reports.values().stream().allMatch(own::equals)) {
-                disputedIndex = Math.max(disputedIndex, index);
-            }
-            if (Collections.frequency(reports.values(), own) >= membership.majority()) {
-                confirmedIndex = Math.max(confirmedIndex, index);
-            } else if (reports.values().stream()
-                    .anyMatch(other -> Collections.frequency(reports.values(), other) >= membership.majority())) {
-                contradictedIndex = index;
-            }
+    /** A state that has changed although no command came since the last check disputes itself. */
+    void onOwnDigest(long index, long digest, boolean afterCommands) {
+        if (!afterCommands && !own.isEmpty() && own.lastEntry().getValue() != digest) {
+            disputedIndex = index;
         }
-        if (digests.size() > CHECKS_KEPT) {
-            digests.pollFirstEntry();
+        own.put(index, digest);
+        compare(index);
+        forgetOldest(own);
+    }
+
+    void onPeerDigest(String member, long index, long digest) {
+        others.computeIfAbsent(index, key -> new HashMap<>()).put(member, digest);
+        compare(index);
+        forgetOldest(others);
+    }
+
+    /** A difference stops nobody, since an earlier release may have logged it. The living settle the dispute. */
+    void onLogged(Confirmed logged) {
+        Long digest = own.get(logged.index);
+        if (digest != null && digest == logged.digest) {
+            confirm(logged);
+        } else if (digest != null) {
+            disputedIndex = Math.max(disputedIndex, logged.index);
+        }
+    }
+
+    /** Nothing that was known of the old state holds for one that came from a peer. */
+    void onStateReplaced() {
+        own.clear();
+        confirmed = Confirmed.NONE;
+        disputedIndex = 0;
+    }
+
+    private void compare(long index) {
+        Long digest = own.get(index);
+        if (digest == null) {
+            return;
+        }
+        var theirs = others.getOrDefault(index, Map.of()).values();
+        int equal = Collections.frequency(theirs, digest);
+        if (equal < theirs.size()) {
+            disputedIndex = Math.max(disputedIndex, index);
+        }
+        if (1 + equal >= membership.majority()) {
+            confirm(new Confirmed(index, digest));
+        } else if (theirs.stream().anyMatch(other -> Collections.frequency(theirs, other) >= membership.majority())) {
+            contradictedIndex = index;
+        }
+    }
+
+    private void confirm(Confirmed next) {
+        confirmed = next.index > confirmed.index ? next : confirmed;
+    }
+
+    private static void forgetOldest(NavigableMap<Long, ?> checks) {
+        if (checks.size() > CHECKS_KEPT) {
+            checks.pollFirstEntry();
         }
     }
 }

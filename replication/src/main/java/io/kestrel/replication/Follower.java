@@ -40,6 +40,12 @@ final class Follower implements Role {
         return link != null && nowNs - heardNs < replica.settings.electionTimeoutNs() * 3 / 4;
     }
 
+    void tellLeader(PeerMessage message) {
+        if (link != null) {
+            replica.peers.reply(link, message);
+        }
+    }
+
     void campaignAt(long timeNs) {
         campaignNs = timeNs;
     }
@@ -56,12 +62,17 @@ final class Follower implements Role {
     public void forward(long nowNs) {
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
         if (link != null && (ackDue || syncedIndex > ackedIndex)) {
-            ackDue = false;
             ackedIndex = syncedIndex;
             replica.peers.reply(
                     link,
                     new PeerMessage.Ack(
                             store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
+            if (ackDue) {
+                Applier applier = replica.applier;
+                tellLeader(new PeerMessage.Fitness(
+                        applier.appliedIndex(), applier.backlogNs(), store.usualSyncNs(), replica.ownDiskPressure()));
+            }
+            ackDue = false;
         }
     }
 
@@ -128,9 +139,9 @@ final class Follower implements Role {
         if (append.admit() == replica.incarnation
                 && !admitting
                 && !store.isAdmitted()
-                && verifiedIndex >= append.admitIndex()
-                && replica.applier.appliedIndex() >= Math.min(commitIndex, append.admitIndex())) {
+                && verifiedIndex >= append.admitIndex()) {
             admitting = true;
+            replica.answerFrom(Math.min(commitIndex, append.admitIndex()));
             store.admit(from);
             store.whenSynced(() -> {
                 ackDue = true;
@@ -183,7 +194,6 @@ final class Follower implements Role {
         int turn = Math.floorMod(
                 members.placeOf(replica.name()) - members.placeOf(leader) - 1,
                 members.current().size());
-        boolean unfit = !store.isAdmitted() || replica.applier.isFarBehind();
-        return (turn + (unfit ? 10 : 0)) * replica.settings.heartbeatNs();
+        return (turn + (store.isAdmitted() ? 0 : 10)) * replica.settings.heartbeatNs() + replica.reluctanceNs();
     }
 }

@@ -56,6 +56,10 @@ final class Inbox {
             if (replica.observe(ack.term()) && replica.role() instanceof Leader leader) {
                 leader.onAck(from, ack);
             }
+        } else if (message instanceof PeerMessage.Fitness || message instanceof PeerMessage.Reach) {
+            if (replica.role() instanceof Leader leader) {
+                leader.onNews(from, message);
+            }
         } else if (message instanceof PeerMessage.Mismatch mismatch) {
             if (replica.observe(mismatch.term()) && replica.role() instanceof Leader leader) {
                 leader.onMismatch(from, mismatch);
@@ -68,9 +72,9 @@ final class Inbox {
                 candidate.onVote(from, vote);
             }
         } else if (message instanceof PeerMessage.Digest digest) {
-            replica.agreement.record(from, digest.index(), digest.digest());
+            replica.agreement.onPeerDigest(from, digest.index(), digest.digest());
         } else if (message instanceof PeerMessage.TakingSnapshot) {
-            replica.applier.turns.onPeerBusy();
+            replica.compactor.turns.onPeerBusy();
         } else if (message instanceof PeerMessage.Ping ping) {
             if (!ping.isReply()) {
                 replica.peers.reply(link, new PeerMessage.Ping(true));

@@ -77,7 +77,7 @@ final class Installer {
 
     private void replaceIfValid(long snapshotId) {
         if (snapshotId == replica.snapshots.valid().id() && !replica.snapshots.isBusy()) {
-            replica.applier.requestSnapshot();
+            replica.compactor.requestSnapshot();
         }
     }
 

@@ -4,7 +4,6 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,14 +12,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
 final class Leader implements Role {
-    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
-
     private record Confirmation(long round, long index, Runnable action) {}
+
+    final Succession succession;
 
     private final Replica replica;
     private final Log log;
@@ -37,8 +34,8 @@ final class Leader implements Role {
     private long checkIndex;
     private long commandIndex;
     private long nextCheckNs;
-    private @Nullable Progress successor;
-    private long handoverEndNs;
+    private long caughtUpNs;
+    private boolean endorsed;
     private boolean sending;
     private boolean excusable;
     private long excusedUntilNs;
@@ -51,7 +48,9 @@ final class Leader implements Role {
         this.startMs = Math.max(replica.applier.lastTimeMs(), replica.platform.epochMillis());
         this.nextHeartbeatNs = startNs;
         this.excusedUntilNs = startNs;
+        this.caughtUpNs = startNs;
         this.firstIndex = appendMembers(replica.membership.current());
+        this.succession = new Succession(replica, followers.values(), firstIndex);
         unanimous.forEach((name, voter) -> {
             Progress follower = followers.get(name);
             if (follower != null) {
@@ -61,9 +60,32 @@ final class Leader implements Role {
         });
     }
 
-    /** Whether it has applied all earlier terms, a majority has the same state, and it is not handing over. */
+    /** Whether it has applied all earlier terms, its state is endorsed and undisputed, and it is not handing over. */
     boolean isReady() {
-        return replica.agreement.confirmedIndex() >= firstIndex && !replica.agreement.isDisputed() && successor == null;
+        return endorsed && !replica.agreement.isDisputed() && !succession.isYielding();
+    }
+
+    /**
+     * A new leader waits for a majority to confirm its state, but not for followers that are still replaying. It then
+     * serves on the last comparison that there is, as a sitting leader does between two checks.
+     */
+    void seekEndorsement(long nowNs) {
+        if (endorsed) {
+            return;
+        }
+        if (replica.applier.appliedIndex() < firstIndex) {
+            caughtUpNs = nowNs;
+            return;
+        }
+        long confirmedIndex = replica.agreement.confirmed().index();
+        endorsed = confirmedIndex >= firstIndex || (confirmedIndex > 0 && isMajorityReplaying());
+    }
+
+    /** Whether a majority has had time to apply this term's first entry, is still there, and has not done so. */
+    private boolean isMajorityReplaying() {
+        long graceNs = replica.settings.electionTimeoutNs() / 2;
+        return hasMajority(follower -> follower.heardNs - caughtUpNs > graceNs)
+                && !hasMajority(follower -> follower.fitness.appliedIndex() >= firstIndex);
     }
 
     boolean isSending() {
@@ -94,8 +116,8 @@ final class Leader implements Role {
         }
         if (nowNs - nextCheckNs >= 0
                 && checkIndex <= replica.applier.commitIndex()
-                && successor == null
-                && replica.agreement.confirmedIndex() < Math.max(commandIndex, firstIndex)) {
+                && !succession.isYielding()
+                && replica.agreement.confirmed().index() < Math.max(commandIndex, firstIndex)) {
             appendCheck();
         }
         boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;
@@ -107,7 +129,7 @@ final class Leader implements Role {
             nextHeartbeatNs = nowNs + replica.settings.heartbeatNs();
             followers.values().forEach(follower -> follower.sendHeartbeat(round));
         }
-        handOver(nowNs);
+        succession.poll(nowNs);
     }
 
     @Override
@@ -157,6 +179,26 @@ final class Leader implements Role {
         replica.applier.commit(Math.min(ack.restoredIndex(), log.lastIndex()));
     }
 
+    void onNews(String from, PeerMessage news) {
+        Progress follower = followers.get(from);
+        if (follower != null && news instanceof PeerMessage.Fitness fitness) {
+            follower.fitness = fitness;
+        } else if (follower != null && news instanceof PeerMessage.Reach reach) {
+            follower.reach = reach;
+        }
+    }
+
+    /** What each follower that could take over now has last said of its reach. */
+    Map<String, PeerMessage.Reach> reachOfHeirs() {
+        Map<String, PeerMessage.Reach> heirs = new LinkedHashMap<>();
+        for (Progress follower : followers.values()) {
+            if (follower.reach != null && succession.isReady(follower)) {
+                heirs.put(follower.name, follower.reach);
+            }
+        }
+        return heirs;
+    }
+
     void onMismatch(String from, PeerMessage.Mismatch mismatch) {
         Progress follower = followers.get(from);
         if (follower != null) {
@@ -183,18 +225,6 @@ final class Leader implements Role {
         return needed;
     }
 
-    /** Returns why leadership cannot go to that member, or empty once the handover has begun. */
-    String transferTo(String name) {
-        successor = followers.values().stream()
-                .filter(follower -> (name.isEmpty() || follower.name.equals(name)) && isHealthy(follower))
-                .max(Comparator.comparingLong(follower -> follower.syncedIndex))
-                .orElse(null);
-        handoverEndNs = replica.platform.nanoTime() + 3 * replica.settings.electionTimeoutNs();
-        return successor != null
-                ? ""
-                : (name.isEmpty() ? "no member is" : name + " is not") + " an admitted follower that is keeping up";
-    }
-
     /** Returns why the members cannot change so, or empty once the change is in the log. */
     String changeMembers(List<Member> members) {
         Set<String> before =
@@ -203,7 +233,7 @@ final class Leader implements Role {
         long kept = after.stream().filter(before::contains).count();
         long healthy = 1
                 + followers.values().stream()
-                        .filter(follower -> after.contains(follower.name) && isHealthy(follower))
+                        .filter(follower -> after.contains(follower.name) && succession.isHealthy(follower))
                         .count();
         if (replica.membership.changedAt() > replica.applier.commitIndex()) {
             return "the last change of members is not yet committed";
@@ -225,20 +255,6 @@ final class Leader implements Role {
         out.add(Metric.QUEUE_ITEMS, "confirmations", confirmations.size());
         for (Progress follower : followers.values()) {
             out.add(Metric.FOLLOWER_LAG_BYTES, follower.name, log.bytesAfter(follower.syncedIndex));
-        }
-    }
-
-    private boolean isHealthy(Progress follower) {
-        return follower.standing.admitted()
-                && replica.platform.nanoTime() - follower.heardNs < replica.settings.electionTimeoutNs()
-                && log.bytesAfter(follower.syncedIndex) < 8 << 20;
-    }
-
-    private void handOver(long nowNs) {
-        if (successor != null && nowNs - handoverEndNs >= 0) {
-            successor = null;
-        } else if (successor != null && successor.syncedIndex == log.lastIndex()) {
-            replica.peers.tell(successor.name, new PeerMessage.TakeOver(replica.store.term()));
         }
     }
 
@@ -293,7 +309,7 @@ final class Leader implements Role {
     }
 
     private long appendCheck() {
-        return noteCheck(append(Entry.CHECK, NOTHING));
+        return noteCheck(append(Entry.CHECK, Agreement.Confirmed.CODEC.encode(replica.agreement.confirmed())));
     }
 
     private long noteCheck(long index) {

@@ -146,12 +146,12 @@ final class Log {
         start(index, term, 0);
     }
 
-    /** Frees the segments that end by {@code index} and that the disk has finished with. */
-    void compactThrough(long index, long syncedSerial) {
+    /** Frees the segments that end by {@code index} and that the disk has finished with, but keeps so many bytes. */
+    void compactThrough(long index, long syncedSerial, long keptBytes) {
         while (segments.size() > 1 && segments.get(0).header.serial() < syncedSerial) {
             // A segment that was overruled whole has no entries, and waits for the same index as the one that did it.
             long last = Math.min(segments.get(0).lastIndex(), lowestLaterStart());
-            if (last > index) {
+            if (last > index || bytesAfter(last) < keptBytes) {
                 return;
             }
             if (last > baseIndex) {

@@ -2,7 +2,9 @@ package io.kestrel.replication;
 
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Tag;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** What the members of a group say to each other. A reply goes back on the link that the request came by. */
@@ -85,6 +87,27 @@ public sealed interface PeerMessage {
     /** The sender is copying its state. */
     @Tag(15)
     record TakingSnapshot() implements PeerMessage {}
+
+    /**
+     * How well a follower could lead, sent with its answer to each heartbeat.
+     *
+     * @param backlogNs about how long the rest of its log would take to apply
+     * @param syncNs how long its syncs have been taking
+     */
+    @Tag(16)
+    record Fitness(long appliedIndex, long backlogNs, long syncNs, Pressure disk) implements PeerMessage {
+        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE);
+    }
+
+    /**
+     * What a follower is in touch with outside its group.
+     *
+     * @param blind the streams whose other end has no leader that it hears
+     * @param callers the cluster's processes that it hears
+     * @param stranded those of them that need the leader and do not hear it
+     */
+    @Tag(17)
+    record Reach(List<String> blind, List<String> callers, List<String> stranded) implements PeerMessage {}
 
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}

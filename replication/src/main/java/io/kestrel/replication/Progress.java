@@ -3,6 +3,7 @@ package io.kestrel.replication;
 import io.kestrel.platform.Link;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one follower, and the sending of its log to it. */
 final class Progress {
@@ -20,6 +21,9 @@ final class Progress {
     long round;
     long heardNs;
     PeerMessage.Standing standing = new PeerMessage.Standing(0, false, false);
+
+    PeerMessage.Fitness fitness = PeerMessage.Fitness.UNKNOWN;
+    PeerMessage.@Nullable Reach reach;
 
     /** For a recovering follower: the entry that it must hold to be admitted, or 0 until one is chosen. */
     long admitIndex;
@@ -64,6 +68,8 @@ final class Progress {
         if (ack.follower().incarnation() != standing.incarnation()) {
             syncedIndex = 0;
             admitIndex = 0;
+            fitness = PeerMessage.Fitness.UNKNOWN;
+            reach = null;
         }
         standing = ack.follower();
         heardNs = nowNs;

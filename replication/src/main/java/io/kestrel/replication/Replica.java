@@ -9,6 +9,7 @@ import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.metrics.Readings;
 import java.io.IOException;
 import java.util.List;
@@ -34,7 +35,9 @@ public final class Replica {
     final Peers peers;
     final Installer installer;
     final Applier applier;
+    final Compactor compactor;
     final Inbox inbox;
+    final Backoff givingWay = new Backoff();
 
     private final ReplicaMetrics metrics = new ReplicaMetrics();
 
@@ -43,6 +46,9 @@ public final class Replica {
     private int leaderlessTerms;
     private boolean forced;
     private boolean stopping;
+    private boolean retiring;
+    private long answersFromIndex;
+    private Pressure diskPressure = Pressure.NONE;
     private String waitingFor = "a leader";
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
@@ -62,13 +68,14 @@ public final class Replica {
         }
         log = store.log;
         membership = new Membership(settings.members(), snapshots.valid(), log);
-        agreement = new Agreement(settings.name(), membership);
+        agreement = new Agreement(membership);
         peers = new Peers(this, key);
         installer = new Installer(this);
         applier = new Applier(this, machine);
+        compactor = new Compactor(this);
         inbox = new Inbox(this);
         lastCycleNs = platform.nanoTime();
-        role = new Follower(this, electionWaitNs());
+        role = new Follower(this, electionWaitNs() + reluctanceNs());
     }
 
     /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */
@@ -97,9 +104,12 @@ public final class Replica {
             platform.network().flush();
         }
         boolean more = applier.run();
-        if (role instanceof Leader leader && leader.isReady()) {
-            forced = false;
-            leader.runConfirmed();
+        if (role instanceof Leader leader) {
+            leader.seekEndorsement(nowNs);
+            if (leader.isReady()) {
+                forced = false;
+                leader.runConfirmed();
+            }
         }
         return more;
     }
@@ -115,7 +125,7 @@ public final class Replica {
             polled.poll(nowNs);
         } while (!polled.equals(role));
         store.flush();
-        applier.tidy(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+        compactor.poll(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
         return role instanceof Leader leader && leader.isSending();
     }
 
@@ -168,6 +178,11 @@ public final class Replica {
                 || (role instanceof Follower follower && follower.hasLiveLeader(platform.nanoTime()));
     }
 
+    /** Whether this node hears a leader, and keeps up with it. */
+    public boolean isFollowing() {
+        return role instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind();
+    }
+
     /** Gives a spare machine this node's snapshot and its whole log, committed or not. It blocks the loop. */
     public void replayInto(StateMachine spare) throws IOException {
         for (long index = snapshots.loadInto(spare).index() + 1; index <= log.lastIndex(); index++) {
@@ -181,8 +196,42 @@ public final class Replica {
         }
     }
 
+    /** A readmitted node votes as soon as it holds the log, and answers once it has applied that too. */
     public boolean isRecovering() {
-        return !store.isAdmitted() || installer.isBusy();
+        return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < answersFromIndex;
+    }
+
+    /** Says how near this node's disk is to being full. A leader gives way to a follower that has more room. */
+    public void setDiskPressure(Pressure pressure) {
+        diskPressure = pressure;
+    }
+
+    /** What the group's disks allow, as far as this node knows. One member that is short of room limits nothing. */
+    public Pressure diskPressure() {
+        return role instanceof Leader leader ? leader.succession.diskPressure() : ownDiskPressure();
+    }
+
+    /** Tells the leader, if this node follows one. */
+    public void report(PeerMessage.Reach reach) {
+        if (role instanceof Follower follower) {
+            follower.tellLeader(reach);
+        }
+    }
+
+    /** By name, the reach of each follower that could take over now. Only while {@link #isLeading}. */
+    public Map<String, PeerMessage.Reach> reachOfHeirs() {
+        return ((Leader) role).reachOfHeirs();
+    }
+
+    /** Gives up the lead for good. Call it until it returns true: then the process may end without being missed. */
+    public boolean retire() {
+        boolean led = retiring || role instanceof Leader;
+        retiring = led;
+        if (role instanceof Leader leader) {
+            return !leader.succession.hasHeir() && !leader.succession.begin("").isEmpty();
+        }
+        // Its heir may need its vote.
+        return !led || hasLeader();
     }
 
     /** Whether the log is keeping up, so that new input is welcome. */
@@ -211,14 +260,14 @@ public final class Replica {
     /** Carries out an operator's request. Returns why not, or empty. A change of members is then in the log. */
     public String control(NodeMessage.Control request) {
         if (request instanceof NodeMessage.TakeSnapshot) {
-            applier.requestSnapshot();
+            compactor.requestSnapshot();
             return "";
         } else if (request instanceof NodeMessage.ForceAdmission) {
             return force();
         } else if (!isLeading()) {
             return name() + " is not the leader";
         } else if (request instanceof NodeMessage.TransferLeadership transfer) {
-            return transfer.to().equals(name()) ? "" : ((Leader) role).transferTo(transfer.to());
+            return transfer.to().equals(name()) ? "" : ((Leader) role).succession.begin(transfer.to());
         }
         return request instanceof NodeMessage.ChangeMembers change
                 ? ((Leader) role).changeMembers(change.members())
@@ -304,8 +353,22 @@ public final class Replica {
         return waitNs + platform.random().nextLong(waitNs / 2);
     }
 
+    /** How much later than others this node stands, because it could not serve at once. It changes no vote. */
+    long reluctanceNs() {
+        long timeoutNs = settings.electionTimeoutNs();
+        return Math.min(applier.backlogNs() / 2, 2 * timeoutNs) + (diskPressure == Pressure.NONE ? 0 : timeoutNs);
+    }
+
+    Pressure ownDiskPressure() {
+        return isLogFull() ? Pressure.FULL : diskPressure;
+    }
+
+    void answerFrom(long index) {
+        answersFromIndex = index;
+    }
+
     boolean canCampaign(long nowNs) {
-        return !installer.isBusy() && !isDiskStuck(nowNs) && membership.placeOf(name()) >= 0;
+        return !retiring && !installer.isBusy() && !isDiskStuck(nowNs) && membership.placeOf(name()) >= 0;
     }
 
     boolean isDiskStuck(long nowNs) {

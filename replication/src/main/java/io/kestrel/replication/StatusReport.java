@@ -47,6 +47,9 @@ record StatusReport(Replica replica) {
         if (replica.agreement.isDisputed()) {
             return "a majority to settle whose state has diverged";
         }
+        if (replica.isRecovering() || (!replica.isLeading() && replica.applier.isFarBehind())) {
+            return "the replay of its log";
+        }
         return replica.role() instanceof Leader && !replica.isLeading()
                 ? "a majority to confirm its state, or a handover"
                 : trouble;

@@ -39,6 +39,7 @@ final class Store {
     private boolean syncing;
     private long syncingIndex;
     private long syncStartNs;
+    private long usualSyncNs;
 
     /** Used only by the worker. */
     private Disk.@Nullable LogFile openFile;
@@ -83,6 +84,11 @@ final class Store {
         return syncing ? nowNs - syncStartNs : 0;
     }
 
+    /** A moving mean of finished syncs, in which one stall counts for little. */
+    long usualSyncNs() {
+        return usualSyncNs;
+    }
+
     void vote(long term, String votedFor) {
         change(term, votedFor, ballot.lostData());
     }
@@ -120,8 +126,8 @@ final class Store {
         testify();
     }
 
-    void compactThrough(long index) {
-        log.compactThrough(Math.min(index, syncedIndex), syncedSerial);
+    void compactThrough(long index, long keptBytes) {
+        log.compactThrough(Math.min(index, syncedIndex), syncedSerial, keptBytes);
     }
 
     /** Starts a sync of whatever has arrived, unless one is under way. */
@@ -153,7 +159,9 @@ final class Store {
         flushedSerial = next.serial();
         worker.run(() -> write(newBallot ? next : null, pieces), () -> {
             syncing = false;
-            syncTimes.record(platform.nanoTime() - syncStartNs);
+            long tookNs = platform.nanoTime() - syncStartNs;
+            syncTimes.record(tookNs);
+            usualSyncNs += (Math.min(tookNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
             syncedBallot = next;
             syncedIndex = syncingIndex;
             syncedSerial = nextSerial;

@@ -52,12 +52,17 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
 
     @Override
     public boolean isInSight() {
-        return link.hasLeader();
+        return link.isInSight();
     }
 
     @Override
     public long timeoutNs() {
         return timeoutNs;
+    }
+
+    @Override
+    public boolean needsLeader() {
+        return session != null;
     }
 
     @Override

@@ -3,11 +3,9 @@ package io.kestrel.lab.drill;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,6 @@ final class FailingDisk implements Drill {
     @Override
     public void plan(Plan plan) {
         plan.streamBudgetBytes = 1L << 30;
-        plan.refusals = trouble == Trouble.FULL ? Set.of(Outcome.CANCEL_ONLY, Outcome.OVERLOADED) : Set.of();
     }
 
     @Override
@@ -59,15 +56,14 @@ final class FailingDisk implements Drill {
         rig.look.awaitTrading();
     }
 
-    /** The log's files are made ahead, so the first write to fail is that of a snapshot. */
+    /** Nothing may be refused. The log's files are made ahead, so the first write to fail may be that of a snapshot. */
     private void fill(Rig rig, Volume volume, Lookout.LogTail log) throws IOException {
-        Lookout.LogTail oms = rig.look.logs(rig.look.members("oms-1"));
-        rig.look.await("the venue to refuse, or " + node + " to stop", () -> {
+        rig.look.await(node + " to hand over or stop", () -> {
             volume.fill();
-            return oms.find("is now FULL").isPresent()
+            return log.find("is short of room").isPresent()
                     || !rig.cluster.process(node).isRunning();
         });
-        oms.find("pressure on .* FULL").ifPresent(line -> rig.evidence.add("%s", line));
+        rig.evidence.add("status says that %s", rig.cluster.status().node(node).summary());
         var unused = CompletableFuture.runAsync(
                 () -> rig.cluster.node(node).control(NodeMessage.TakeSnapshot::new, Lookout.PATIENCE));
         awaitStop(rig, log);

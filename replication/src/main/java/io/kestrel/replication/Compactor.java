@@ -1,0 +1,71 @@
+package io.kestrel.replication;
+
+/** Decides when to snapshot, so that a restart has little to replay, and when to let go of the log. */
+final class Compactor {
+    /** With its random quarter, a snapshot is due within a second of applying. Replay is no slower than that was. */
+    private static final long SNAPSHOT_EVERY_NS = 800_000_000;
+
+    final Turns turns;
+
+    private final Replica replica;
+    private final Applier applier;
+    private final Log log;
+    private long dueAfterBytes;
+    private long dueAtSpentNs;
+    private boolean wanted;
+
+    Compactor(Replica replica) {
+        this.replica = replica;
+        this.applier = replica.applier;
+        this.log = replica.log;
+        turns = new Turns(replica);
+        drawThresholds();
+    }
+
+    void requestSnapshot() {
+        wanted = true;
+    }
+
+    /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
+    void poll(long neededAfter) {
+        long appliedIndex = applier.appliedIndex();
+        if (replica.installer.isBusy() || applier.finishedIndex() < appliedIndex) {
+            return;
+        }
+        long everyBytes = replica.settings.snapshotEveryBytes();
+        long snapshotIndex = replica.snapshots.valid().index();
+        boolean patient = log.bytesAfter(log.baseIndex()) < 4 * everyBytes;
+        boolean due = applier.cost.spentNs() >= dueAtSpentNs
+                || log.position(appliedIndex) - log.position(snapshotIndex) >= dueAfterBytes;
+        // A new snapshot would send a follower that is fetching the last one back to its start.
+        boolean awaited = patient && neededAfter <= snapshotIndex;
+        // At high rates a large state would otherwise be copied without a break, which slows every write to it.
+        // So would it slow a node that is catching up.
+        due = due && (!patient || (replica.snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
+        if ((wanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
+            wanted = false;
+            drawThresholds();
+            turns.start();
+            replica.snapshots.take(
+                    appliedIndex,
+                    log.termAt(appliedIndex),
+                    applier.appliedTimeMs(),
+                    replica.membership.settle(appliedIndex));
+        }
+        if (replica.snapshots.isReadingImage()) {
+            turns.keep();
+        }
+        // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
+        replica.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+    }
+
+    /** Members have the same log, and would otherwise all write their snapshots at once. */
+    private void drawThresholds() {
+        dueAfterBytes = spread(replica.settings.snapshotEveryBytes());
+        dueAtSpentNs = applier.cost.spentNs() + spread(SNAPSHOT_EVERY_NS);
+    }
+
+    private long spread(long least) {
+        return least + replica.platform.random().nextLong(least / 4 + 1);
+    }
+}

@@ -1,0 +1,174 @@
+package io.kestrel.replication;
+
+import io.kestrel.protocol.Pressure;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's handing over, because it was asked to or because a follower would serve better. It goes on serving until
+ * its heir could do so at once. Whoever is chosen still has to win an election.
+ */
+final class Succession {
+    /** How long an heir may take to work off its backlog. */
+    private static final long CATCH_UP_NS = 10_000_000_000L;
+
+    private static final int MOST_UNSYNCED_BYTES = 8 << 20;
+
+    private final Replica replica;
+    private final Collection<Progress> followers;
+    private final long firstIndex;
+    private final long timeoutNs;
+    private @Nullable Progress heir;
+    private boolean yielding;
+    private long endNs;
+    private long nextLookNs;
+
+    Succession(Replica replica, Collection<Progress> followers, long firstIndex) {
+        this.replica = replica;
+        this.followers = followers;
+        this.firstIndex = firstIndex;
+        this.timeoutNs = replica.settings.electionTimeoutNs();
+        this.nextLookNs = replica.platform.nanoTime();
+    }
+
+    /** Whether the leader has stopped serving, so that its heir can have the whole log. */
+    boolean isYielding() {
+        return yielding;
+    }
+
+    boolean hasHeir() {
+        return heir != null;
+    }
+
+    /** Returns why leadership cannot go to that member, or empty once the handover has begun. */
+    String begin(String name) {
+        Optional<Progress> chosen = best(follower -> name.isEmpty() || follower.name.equals(name));
+        chosen.ifPresent(this::appoint);
+        return chosen.isPresent()
+                ? ""
+                : (name.isEmpty() ? "no member is" : name + " is not")
+                        + " an admitted follower that is keeping up and has room on its disk";
+    }
+
+    void poll(long nowNs) {
+        if (heir != null && (nowNs - endNs >= 0 || replica.peers.link(heir.name) == null)) {
+            replica.platform.log(heir.name + " did not take over");
+            heir = null;
+            yielding = false;
+        }
+        if (!yielding && nowNs - nextLookNs >= 0) {
+            nextLookNs = nowNs + replica.settings.heartbeatNs() / 2;
+            if (heir == null) {
+                giveWay(nowNs);
+            } else {
+                yieldIfReady(heir);
+            }
+        }
+        if (heir != null && yielding && heir.syncedIndex == replica.log.lastIndex()) {
+            replica.peers.tell(heir.name, new PeerMessage.TakeOver(replica.store.term()));
+        }
+    }
+
+    /** Whether it is admitted, live and has nearly all of the log. */
+    boolean isHealthy(Progress follower) {
+        return follower.standing.admitted()
+                && replica.platform.nanoTime() - follower.heardNs < timeoutNs
+                && replica.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
+    }
+
+    /** Whether it could take over now, and would be no worse off than this node. */
+    boolean isReady(Progress follower) {
+        return isEligible(follower) && backlogNs(follower) < replica.applier.backlogNs() + timeoutNs / 2;
+    }
+
+    /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */
+    Pressure diskPressure() {
+        Pressure own = replica.ownDiskPressure();
+        for (Pressure level : Pressure.values()) {
+            int members = own.compareTo(level) <= 0 ? 1 : 0;
+            boolean led = members > 0;
+            for (Progress follower : followers) {
+                if (follower.fitness.disk().compareTo(level) <= 0) {
+                    members++;
+                    led = led || isHealthy(follower);
+                }
+            }
+            if (led && members >= replica.membership.majority()) {
+                return level;
+            }
+        }
+        return Pressure.FULL;
+    }
+
+    private void giveWay(long nowNs) {
+        // Until this term has a commit, too few members may be admitted to elect anyone else.
+        if (replica.applier.commitIndex() < firstIndex || !replica.givingWay.allows(nowNs)) {
+            return;
+        }
+        Pressure disk = replica.ownDiskPressure();
+        long syncNs = replica.store.usualSyncNs();
+        if (replica.applier.appliedIndex() < firstIndex) {
+            giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
+        } else if (disk != Pressure.NONE) {
+            giveWayTo(follower -> follower.fitness.disk().compareTo(disk) < 0, "this node is short of room");
+        } else if (syncNs > timeoutNs / 2) {
+            giveWayTo(
+                    follower -> isReady(follower) && follower.fitness.syncNs() < syncNs / 4,
+                    "this node's disk is slow");
+        }
+    }
+
+    private void giveWayTo(Predicate<Progress> better, String reason) {
+        best(better).ifPresent(follower -> {
+            replica.platform.log("handing over to " + follower.name + ", because " + reason);
+            replica.givingWay.onUsed(replica.platform.nanoTime());
+            appoint(follower);
+        });
+    }
+
+    /** The estimates of two cold processes can differ widely, so the follower must be ahead by this node's too. */
+    private boolean hasMuchLessToReplay(Progress follower) {
+        long ownNs = replica.applier.backlogNs();
+        long theirsNs = replica.applier.cost.estimateNs(replica.log.bytesAfter(follower.fitness.appliedIndex()));
+        return ownNs - Math.max(theirsNs, backlogNs(follower)) > timeoutNs;
+    }
+
+    private Optional<Progress> best(Predicate<Progress> allowed) {
+        return followers.stream()
+                .filter(follower -> isEligible(follower) && allowed.test(follower))
+                .min(Comparator.comparing((Progress follower) -> !isReady(follower))
+                        .thenComparing(follower -> follower.fitness.disk())
+                        .thenComparingLong(
+                                follower -> isReady(follower) ? -follower.syncedIndex : backlogNs(follower)));
+    }
+
+    private boolean isEligible(Progress follower) {
+        return isHealthy(follower)
+                && replica.peers.link(follower.name) != null
+                && follower.fitness.appliedIndex() >= 0
+                && follower.fitness.disk().compareTo(replica.ownDiskPressure()) <= 0;
+    }
+
+    /** What it holds and has not applied, by its own measure, and then what it has yet to receive. */
+    private long backlogNs(Progress follower) {
+        return follower.fitness.backlogNs()
+                + replica.applier.cost.estimateNs(replica.log.bytesAfter(follower.syncedIndex));
+    }
+
+    private void appoint(Progress follower) {
+        heir = follower;
+        yielding = false;
+        endNs = replica.platform.nanoTime() + CATCH_UP_NS;
+        yieldIfReady(follower);
+    }
+
+    private void yieldIfReady(Progress follower) {
+        if (isReady(follower)) {
+            yielding = true;
+            endNs = replica.platform.nanoTime() + 3 * timeoutNs;
+        }
+    }
+}
