@@ -41,8 +41,9 @@ public record Placement(Map<String, String> buses, Map<String, String> ledgers) 
         };
     }
 
+    /** A group's changes go where its trades do. */
     public String busOf(String stream) {
-        return buses.getOrDefault(stream, FIRST_BUS);
+        return buses.getOrDefault(stream.replaceFirst("^changes-(?=[0-9]+$)", "trades-"), FIRST_BUS);
     }
 
     public boolean isPostedBy(String stream, String ledger) {

@@ -22,6 +22,9 @@ final class StreamTable {
             if (!Streams.isValidName(name) || !names.add(name)) {
                 throw section.error("name", "must be a stream's name that no other table has");
             }
+            if (name.matches("changes-[0-9]+")) {
+                throw section.error("name", name + " has no table, because it goes where its group's trades do");
+            }
             if (name.matches("(results|trades)-.*")
                     && nodes.stream()
                             .noneMatch(node -> Placement.streamOf(node.group()).equals(Optional.of(name)))) {
