@@ -60,10 +60,7 @@ final class Upkeep {
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
             parts.proposer().propose(new LogCommand.StartRules(Rules.BASELINE), applied -> {});
         }
-        long era = Eras.of(parts.replica().term());
-        if (era > 0) {
-            parts.proposer().propose(new LogCommand.StartEra(era), applied -> {});
-        }
+        parts.proposer().propose(new LogCommand.StartEra(Eras.of(parts.replica().term())), applied -> {});
     }
 
     void forget(Session session) {
