@@ -161,7 +161,7 @@ public final class Node {
         port.lead.notice();
         parts.buffers().poll(nowNs);
         repairer.poll(nowNs);
-        port.enforceRevocations();
+        more |= port.poll(nowNs);
         return more;
     }
 }

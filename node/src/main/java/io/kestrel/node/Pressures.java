@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Pressure;
 
 /** How near this node is to running out of room. */
@@ -35,6 +36,9 @@ final class Pressures {
         Pressure worst = parts.replica().diskPressure();
         for (Route route : routes.all().values()) {
             String stream = route.buffer.name();
+            if (parts.kind().equals("bus") && BusCall.isGuestStream(stream)) {
+                continue; // A guest has a share of its own, and must not be able to stop trading.
+            }
             if (parts.kind().equals("bus") || stream.startsWith("receipts-")) {
                 worst = worst.worse(route.pressure(budgetBytes));
             } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-") && !stream.startsWith("book-")) {
