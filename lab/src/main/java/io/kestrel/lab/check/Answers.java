@@ -3,20 +3,23 @@ package io.kestrel.lab.check;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The answer to each row of a tape. Building it checks that there is exactly one, and that accounts kept their order. */
 final class Answers {
     private static final int ROW_BITS = 31;
-    private static final long MAX_SEQUENCE = Long.MAX_VALUE >> ROW_BITS;
+    private static final long MAX_SPREAD = Long.MAX_VALUE >> ROW_BITS;
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     private final Tape tape;
@@ -55,6 +58,11 @@ final class Answers {
         return sequences[row];
     }
 
+    /** Whether the run was on a restored cluster, whose streams need not start at ID 1. */
+    boolean followsRestore() {
+        return LongStream.of(sequences).anyMatch(sequence -> Generations.of(sequence) > 1);
+    }
+
     long answeredUs(int row) {
         return answeredUs[row];
     }
@@ -67,19 +75,26 @@ final class Answers {
     SortedMap<Integer, int[]> inputs() {
         SortedMap<Integer, int[]> inputs = new TreeMap<>();
         for (int group : acceptingGroups) {
-            inputs.put(
-                    group,
-                    inSequence(IntStream.range(0, tape.rows())
-                            .filter(row -> groups[row] == group && outcome(row) == Outcome.ACCEPTED)
-                            .mapToLong(row -> sequences[row] << ROW_BITS | row)
-                            .toArray()));
+            inputs.put(group, inSequence(group));
         }
         return inputs;
     }
 
-    private int[] inSequence(long[] keys) {
+    /** Sorts by the distance from the lowest sequence, because after a restore the sequences themselves are large. */
+    private int[] inSequence(int group) {
+        int[] rows = IntStream.range(0, tape.rows())
+                .filter(row -> groups[row] == group && outcome(row) == Outcome.ACCEPTED)
+                .toArray();
+        LongSummaryStatistics range =
+                IntStream.of(rows).mapToLong(row -> sequences[row]).summaryStatistics();
+        if (range.getMax() - range.getMin() > MAX_SPREAD) {
+            throw new BrokenPromiseException("group " + group + " has sequences from " + range.getMin() + " to "
+                    + range.getMax() + ", too far apart for one run");
+        }
+        long[] keys = IntStream.of(rows)
+                .mapToLong(row -> (sequences[row] - range.getMin()) << ROW_BITS | row)
+                .toArray();
         Arrays.parallelSort(keys);
-        int[] rows = new int[keys.length];
         for (int i = 0; i < rows.length; i++) {
             rows[i] = (int) (keys[i] & Integer.MAX_VALUE);
             if (i > 0 && keys[i] >> ROW_BITS == keys[i - 1] >> ROW_BITS) {
@@ -100,7 +115,7 @@ final class Answers {
             if (outcome(row) != Outcome.ACCEPTED) {
                 continue;
             }
-            if (groups[row] < 1 || sequences[row] < 1 || sequences[row] > MAX_SEQUENCE) {
+            if (groups[row] < 1 || sequences[row] < 1) {
                 throw new BrokenPromiseException(
                         describe(row) + " was accepted with group " + groups[row] + " and sequence " + sequences[row]);
             }

@@ -8,6 +8,7 @@ import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Streams;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +21,10 @@ public final class CheckedRecord {
     private final Answers answers;
 
     /** For each matching group, the tape row that caused each result. */
-    private final Map<Integer, int[]> causes = new TreeMap<>();
+    private final Map<Integer, Replay.Causes> causes = new TreeMap<>();
+
+    /** For each stream, the ID that its first row must follow. */
+    private final Map<String, Long> afterIds = new TreeMap<>();
 
     /** Hears one answer, result or trade. Those of one stream come in their order. */
     @FunctionalInterface
@@ -32,6 +36,23 @@ public final class CheckedRecord {
         this.tape = tape;
         this.record = record;
         this.answers = answers;
+        if (answers.followsRestore()) {
+            // A missing first row still shows: a result in the replay, and a trade against its fill.
+            record.matchingGroups()
+                    .forEach(
+                            group -> startAtFirstRow(Streams.results(group), record.results(group), ResultRow.PREV_ID));
+            record.omsGroups()
+                    .forEach(group -> startAtFirstRow(Streams.trades(group), record.trades(group), TradeRow.PREV_ID));
+        }
+    }
+
+    private void startAtFirstRow(String stream, Table rows, int previousIdColumn) {
+        Table.Cursor first = rows.cursor();
+        afterIds.put(stream, first.next() ? first.row[previousIdColumn] : 0);
+    }
+
+    private long afterId(String stream) {
+        return afterIds.getOrDefault(stream, 0L);
     }
 
     /**
@@ -52,12 +73,13 @@ public final class CheckedRecord {
                 (group, input) -> replays.put(group, new Replay(tape, answers, group, input, record.results(group))));
         Together.run(
                 () -> funds.checkRefusals(allowed),
-                () -> replays.forEach((group, replay) -> checked.causes.put(group, replay.causes())));
+                () -> replays.forEach((group, replay) ->
+                        checked.causes.put(group, replay.causes(checked.afterId(Streams.results(group))))));
         // The later checks take the results as right. If they are not, the first has the evidence.
         Together.run(
                 () -> replays.values().forEach(Replay::compare),
                 () -> inputs.forEach((group, input) -> funds.apply(input, record.results(group), inputs.size() == 1)),
-                () -> new Settlement(tape, record, checked.causes).check());
+                () -> new Settlement(tape, index, record, inputs.keySet()).check(checked::afterId));
         funds.compare(record.balances());
         return checked;
     }
@@ -108,6 +130,6 @@ public final class CheckedRecord {
     }
 
     private long dueUs(int matchingGroup, long resultId) {
-        return tape.dueUs(requireNonNull(causes.get(matchingGroup))[(int) resultId - 1]);
+        return tape.dueUs(requireNonNull(causes.get(matchingGroup)).rowOf(resultId));
     }
 }

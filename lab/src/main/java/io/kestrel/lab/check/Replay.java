@@ -20,6 +20,21 @@ final class Replay {
     private final int[] input;
     private final Table results;
 
+    /** The tape row that caused each of the results after {@code afterId}. */
+    static final class Causes {
+        private final long afterId;
+        private final int[] rows;
+
+        private Causes(long afterId, int[] rows) {
+            this.afterId = afterId;
+            this.rows = rows;
+        }
+
+        int rowOf(long resultId) {
+            return rows[(int) (resultId - afterId - 1)];
+        }
+    }
+
     Replay(Tape tape, Answers answers, int group, int[] input, Table results) {
         this.tape = tape;
         this.answers = answers;
@@ -29,14 +44,14 @@ final class Replay {
     }
 
     /** Checks the chain of IDs and the order of sequences, and returns the tape row that caused each result. */
-    int[] causes() {
+    Causes causes(long afterId) {
         int[] causes = new int[Math.toIntExact(results.rows())];
         int next = 0;
-        int lastId = 0;
+        long lastId = afterId;
         long lastSeenUs = 0;
         for (Table.Cursor cursor = results.cursor(); cursor.next(); lastId++) {
             long[] result = cursor.row;
-            if (result[ResultRow.ID] != lastId + 1L || result[ResultRow.PREV_ID] != lastId) {
+            if (result[ResultRow.ID] != lastId + 1 || result[ResultRow.PREV_ID] != lastId) {
                 throw broken("after ID " + lastId + " comes " + results.line(result));
             }
             if (result[ResultRow.SEEN_US] < lastSeenUs) {
@@ -49,9 +64,9 @@ final class Replay {
             if (next == input.length || answers.sequence(input[next]) != result[ResultRow.SEQUENCE]) {
                 throw broken(results.line(result) + " is out of order, or no accepted request has its sequence");
             }
-            causes[lastId] = input[next];
+            causes[(int) (lastId - afterId)] = input[next];
         }
-        return causes;
+        return new Causes(afterId, causes);
     }
 
     void compare() {

@@ -1,44 +1,47 @@
 package io.kestrel.lab.check;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.TapeIndex;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Checks that each fill is a trade exactly once, with the same terms and in the order of its results. */
 final class Settlement {
     private final Tape tape;
+    private final TapeIndex index;
     private final RunRecord record;
-    private final Map<Integer, int[]> causes;
+    private final Set<Integer> matchingGroups;
 
-    Settlement(Tape tape, RunRecord record, Map<Integer, int[]> causes) {
+    Settlement(Tape tape, TapeIndex index, RunRecord record, Set<Integer> matchingGroups) {
+        this.index = index;
         this.tape = tape;
         this.record = record;
-        this.causes = causes;
+        this.matchingGroups = matchingGroups;
     }
 
-    void check() {
-        record.omsGroups().forEach(this::checkChain);
+    /** {@code afterIds} gives the ID that each stream's first row must follow. */
+    void check(ToLongFunction<String> afterIds) {
+        record.omsGroups().forEach(group -> checkChain(group, afterIds.applyAsLong(Streams.trades(group))));
         record.matchingGroups().forEach(this::checkFills);
     }
 
-    private void checkChain(int omsGroup) {
+    private void checkChain(int omsGroup, long afterId) {
         Table trades = record.trades(omsGroup);
-        long lastId = 0;
+        long lastId = afterId;
         for (Table.Cursor cursor = trades.cursor(); cursor.next(); lastId++) {
             long[] trade = cursor.row;
             if (trade[TradeRow.ID] != lastId + 1 || trade[TradeRow.PREV_ID] != lastId) {
                 throw new BrokenPromiseException(
                         Streams.trades(omsGroup) + ": after ID " + lastId + " comes " + trades.line(trade));
             }
-            if (!causes.containsKey((int) trade[TradeRow.GROUP])) {
+            if (!matchingGroups.contains((int) trade[TradeRow.GROUP])) {
                 throw new BrokenPromiseException(
                         Streams.trades(omsGroup) + ": " + trades.line(trade) + " names an unknown group");
             }
@@ -49,13 +52,12 @@ final class Settlement {
     private void checkFills(int group) {
         List<Head> heads =
                 record.omsGroups().stream().map(oms -> new Head(oms, group)).toList();
-        int[] causeRows = requireNonNull(causes.get(group));
         Request taker = new Request();
         Trade trade = new Trade();
         for (Table.Cursor cursor = record.results(group).cursor(); cursor.next(); ) {
             long[] fill = cursor.row;
             if (ResultRow.is(fill, Result.Kind.FILL)) {
-                tape.get(causeRows[(int) fill[ResultRow.PREV_ID]], taker);
+                tape.get(index.row(fill[ResultRow.ACCOUNT], fill[ResultRow.REQUEST]), taker);
                 trade.matchingGroup = group;
                 trade.resultId = fill[ResultRow.ID];
                 trade.instrument = taker.instrument;

@@ -64,8 +64,12 @@ final class Recorder implements AutoCloseable {
     void start() {
         for (Feed feed : feeds.values()) {
             registered.add(feed.stream);
-            bus.call(new BusCall.Register(feed.stream, CONSUMER), Load.PATIENCE);
-            startThread("record-" + feed.stream, feed::read);
+            // Nothing has traded, so the tail is the stream's start, which a restore may have moved.
+            Position start = bus.call(new BusCall.Register(feed.stream, CONSUMER), Load.PATIENCE)
+                    .tail();
+            feed.startId = start.id();
+            feed.lastId = start.id();
+            startThread("record-" + feed.stream, () -> feed.read(start));
         }
         startThread("record-cursors", this::commitCursors);
     }
@@ -78,7 +82,7 @@ final class Recorder implements AutoCloseable {
     long seen(String kind) {
         return feeds.values().stream()
                 .filter(feed -> Streams.kind(feed.stream).equals(kind))
-                .mapToLong(feed -> feed.lastId)
+                .mapToLong(feed -> feed.lastId - feed.startId)
                 .sum();
     }
 
@@ -144,6 +148,7 @@ final class Recorder implements AutoCloseable {
         private final Result result = new Result();
         private final Trade trade = new Trade();
         private final long[] row = new long[Math.max(ResultRow.COLUMNS.size(), TradeRow.COLUMNS.size())];
+        private long startId;
         private volatile long lastId;
 
         Feed(String stream, Table table) {
@@ -152,8 +157,8 @@ final class Recorder implements AutoCloseable {
             ofResults = Streams.kind(stream).equals("results");
         }
 
-        void read() {
-            try (StreamReader reader = bus.read(stream, Chain.after(Position.START))) {
+        void read(Position start) {
+            try (StreamReader reader = bus.read(stream, Chain.after(start))) {
                 while (running) {
                     Block next = reader.poll(POLL);
                     if (next != null) {

@@ -1,14 +1,18 @@
 package io.kestrel.lab.check;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.TapeFile;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -107,14 +111,68 @@ class CheckedRecordTest {
     }
 
     @Test
+    void followsAnAmendedOrderAtItsNewPriceAndSide() throws IOException {
+        assertThat(checkAmended("2,0,893,24").count(Stage.TRADE)).isEqualTo(3);
+        assertThatThrownBy(() -> checkAmended("2,0,901,16")).hasMessageContaining("893 available and 24 frozen");
+    }
+
+    /** The bid of 3 at 8 moves to 12, and takes the one lot that a second reduce has left at 11. */
+    private CheckedRecord checkAmended(String buyersQuote) throws IOException {
+        Map<String, String> files = new HashMap<>(FILES);
+        files.merge("tape", "65,1,4,reduce,1,,,,1,2\n70,2,5,amend,1,,,12,3,4\n", String::concat);
+        files.merge("requests", "1,4,accepted,1,8,100\n2,5,accepted,1,9,100\n", String::concat);
+        files.merge(
+                "results-1",
+                "5,4,8,reduced,1,1,2,,,,1,960\n6,5,9,amended,1,2,4,,,12,3,960\n7,6,9,fill,1,2,4,1,2,11,1,960\n",
+                String::concat);
+        files.merge("trades-1", "3,2,1,7,1,2,1,11,1,990\n", String::concat);
+        files.put("balances", "account,asset,available,frozen\n1,0,1083,0\n1,1,92,0\n2,1,108,0\n" + buyersQuote);
+        return check(files, "tape", "", "");
+    }
+
+    @Test
     void catchesAnArrivalBeforeItsRequestWasDue() throws IOException {
         CheckedRecord record = check("requests", "1,7,100", "1,7,59");
 
         assertThatThrownBy(() -> Waits.of(record, Stage.ANSWER, 0, 1)).isInstanceOf(BrokenPromiseException.class);
     }
 
+    @Test
+    void afterARestoreNumbersStartLaterAndAMissingFirstRowStillShows() throws IOException {
+        Map<String, String> restored = new HashMap<>(FILES);
+        restored.put("requests", inGeneration2("requests", 4));
+        restored.put("results-1", inGeneration2("results-1", 0, 1, 2));
+        restored.put("trades-1", inGeneration2("trades-1", 0, 1, 3));
+        assertThat(Waits.of(check(restored, "tape", "", ""), Stage.TRADE, 0, 1_000))
+                .isEqualTo(new Waits(2, 280, 300, 300, 300));
+        for (String stream : List.of("results-1", "trades-1")) {
+            String firstRow =
+                    requireNonNull(restored.get(stream)).lines().toList().get(1) + "\n";
+            assertThatThrownBy(() -> check(restored, stream, firstRow, "")).isInstanceOf(BrokenPromiseException.class);
+        }
+    }
+
+    private static String inGeneration2(String file, int... columns) {
+        StringBuilder moved = new StringBuilder();
+        for (String row : requireNonNull(FILES.get(file)).lines().toList()) {
+            String[] cells = row.split(",", -1);
+            for (int column : columns) {
+                if (cells[column].matches("[0-9]+")) {
+                    cells[column] = Long.toString(Generations.carry(Long.parseLong(cells[column]), 2));
+                }
+            }
+            moved.append(String.join(",", cells)).append('\n');
+        }
+        return moved.toString();
+    }
+
     private CheckedRecord check(String changed, String right, String wrong) throws IOException {
-        for (Map.Entry<String, String> file : FILES.entrySet()) {
+        return check(FILES, changed, right, wrong);
+    }
+
+    private CheckedRecord check(Map<String, String> files, String changed, String right, String wrong)
+            throws IOException {
+        for (Map.Entry<String, String> file : files.entrySet()) {
             String text = file.getValue();
             Files.writeString(
                     folder.resolve(file.getKey() + ".csv"),
