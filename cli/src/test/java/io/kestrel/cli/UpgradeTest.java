@@ -1,0 +1,202 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Today's code takes over the venue, the ledger and the backup that {@link StoredClusterWriter} made with a release. */
+class UpgradeTest {
+    /** ETH-USD. Its scale disagrees with the first listing's, so the upgrade cancels its orders. */
+    private static final String MISSCALED = "2";
+
+    private static final int LTC = 4;
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0-venue")
+    void snapshotsAndLogsGiveTheSameVenueWhichTradesOn(String fixture) throws IOException {
+        try (var stored = new StoredCluster(fixture, dir);
+                Cluster cluster = stored.local.open()) {
+            TestCluster local = stored.local;
+            Printed printed = new Printed(local, "at-end");
+            cluster.up();
+            local.ok("verify");
+
+            checkStreams(printed, cluster);
+            checkVenue(printed, cluster);
+            checkLedger(printed);
+            checkRights(local, cluster);
+            checkFixSession(cluster);
+            local.ok("verify");
+
+            // The new release's own snapshots must hold the same.
+            cluster.config().replicatedGroups().forEach(group -> local.ok("snapshot " + group + "-a"));
+            List<String> balances = local.ok("balances");
+            cluster.down();
+            cluster.up();
+            assertThat(local.ok("balances")).isEqualTo(balances);
+            checkStreams(printed, cluster);
+            local.ok("verify");
+        }
+        try (Stream<Path> files = Files.walk(dir)) {
+            assertThat(files).noneMatch(file -> file.toString().contains("damaged-"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0-venue")
+    void itsBackupRestores(String fixture) throws IOException {
+        try (var stored = new StoredCluster(fixture, dir);
+                Cluster cluster = stored.local.open()) {
+            TestCluster local = stored.local;
+            Printed atEnd = new Printed(local, "at-end");
+            Printed atBackup = new Printed(local, "at-backup");
+            String restore = "restore --from " + dir.resolve("backup");
+            local.run(restore)
+                    .failedWith(
+                            1,
+                            "results-1: IDs %d to %d"
+                                    .formatted(atBackup.lastId("results-1") + 1, atEnd.lastId("results-1")));
+            local.ok(restore + " --accept-data-loss");
+            local.ok("up");
+            local.ok("verify");
+
+            checkVenue(atBackup, cluster);
+            try (Cluster restored = local.open();
+                    var buyer = new TestTrader(restored, restored.tradeKey(10))) {
+                assertThat(buyer.buy(LTC, 100_00, 5)).isEqualTo(Outcome.ACCEPTED);
+            }
+            local.ok("verify");
+            assertThat(Printed.orders(cluster)).contains("9,1,4,false,10000,74995,25005");
+            checkLedger(atEnd);
+        }
+    }
+
+    /** Replay makes the later messages again, so their bytes show that the old rules still give the old output. */
+    private static void checkStreams(Printed printed, Cluster cluster) throws IOException {
+        for (Map.Entry<String, String> sender : Printed.SENDERS.entrySet()) {
+            String stream = sender.getKey();
+            long lastId = printed.lastId(stream);
+            assertThat(Printed.bytes(cluster, sender.getValue(), stream, lastId))
+                    .as(stream)
+                    .isEqualTo(printed.storedBytes(stream));
+            if (!Streams.kind(stream).equals("reports")) {
+                String bus = cluster.config().busOf(stream) + "-a";
+                assertThat(Printed.bytes(cluster, bus, stream, lastId))
+                        .as(stream + " on the bus")
+                        .isEqualTo(printed.storedBytes(stream));
+                assertThat(printed.asStored(stream, printed.sync(bus, stream, lastId)))
+                        .isEqualTo(printed.stored(stream));
+            }
+        }
+    }
+
+    private static void checkVenue(Printed printed, Cluster cluster) throws IOException {
+        TestCluster local = printed.local();
+        assertThat(holdings(local.ok("balances"))).isEqualTo(holdings(printed.stored("balances")));
+        assertThat(wellScaled(Printed.orders(cluster))).isEqualTo(wellScaled(printed.stored("orders")));
+        assertThat(Printed.firstColumns(5, local.ok("instruments")))
+                .containsAll(Printed.firstColumns(5, printed.stored("instruments")).stream()
+                        .filter(row -> !row.startsWith(MISSCALED + ","))
+                        .toList());
+        assertThat(local.ok("history")).containsAll(printed.stored("history"));
+    }
+
+    /** The release had posted all but the last trade. */
+    private void checkLedger(Printed printed) throws IOException {
+        for (int group = 1; group <= 2; group++) {
+            List<String> rows = printed.stored(Streams.trades(group));
+            int omsGroup = group;
+            Await.until(TestCluster.PATIENCE, () -> posted(omsGroup).size() >= rows.size() - 1);
+            assertThat(posted(group)).startsWith(rows.stream().skip(1).toArray(String[]::new));
+        }
+    }
+
+    private static void checkRights(TestCluster local, Cluster cluster) {
+        assertThatThrownBy(() -> new TestTrader(cluster, cluster.tradeKey(11)).close())
+                .hasMessageContaining("revoked");
+        try (var stopped = new TestTrader(cluster, cluster.tradeKey(8))) {
+            assertThat(stopped.buy(1, 1, 1)).isEqualTo(Outcome.ACCOUNT_STOPPED);
+        }
+        local.ok("withdraw --account 11 --asset 0 --amount 3000 --id payout");
+        assertThat(holdings(local.ok("balances --account 11"))).containsExactly("11,0,2000");
+        assertThat(cluster.bus()
+                        .call(new BusCall.Describe("trades-1"), TestCluster.PATIENCE)
+                        .consumers())
+                .contains(new BusCall.Cursor("risk", 0));
+    }
+
+    /** The seller's session goes on at its numbers, learns of the fill that it missed, and still knows its ClOrdIDs. */
+    private void checkFixSession(Cluster cluster) throws IOException {
+        int nextSent = Integer.parseInt(Files.readString(dir.resolve("printed/fix-next-sent")));
+        try (var fix = new NumberedFixSession(cluster, 9, nextSent)) {
+            assertThat(Integer.parseInt(fix.readThrough("35=A").get(0).get(34))).isGreaterThan(8);
+            fix.send("2", "7=1 16=0");
+            fix.readThrough("11=early 150=F 32=0.1 14=0.35");
+            try (var buyer = new TestTrader(cluster, cluster.tradeKey(10))) {
+                assertThat(buyer.buy(LTC, 101_00, 165_000)).isEqualTo(Outcome.ACCEPTED);
+            }
+            fix.readThrough("11=early 150=F 39=2 32=0.65 14=1");
+            fix.readThrough("11=moved 150=F 39=1 32=1 151=2");
+            fix.send("G", "11=lower 41=moved 55=LTC-USD 54=2 40=2 44=101.00 38=2");
+            fix.readThrough("11=lower 150=5 14=1 151=1");
+            fix.send("F", "11=gone 41=lower 55=LTC-USD 54=2");
+            fix.readThrough("11=gone 150=4 14=1 151=0");
+        }
+    }
+
+    /** Available and frozen together, as {@code account,asset,amount}. */
+    private static List<String> holdings(List<String> balances) {
+        return balances.stream()
+                .skip(1)
+                .map(row -> row.split(",", -1))
+                .map(cells -> cells[0] + "," + cells[1] + "," + (Long.parseLong(cells[2]) + Long.parseLong(cells[3])))
+                .toList();
+    }
+
+    private static List<String> wellScaled(List<String> orders) {
+        return orders.stream()
+                .filter(row -> !row.split(",", -1)[2].equals(MISSCALED))
+                .toList();
+    }
+
+    /** The rows that a program written for the release reads, in the form of {@code sync}. */
+    private List<String> posted(int omsGroup) {
+        String query = """
+                SELECT concat_ws(',', id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity)
+                FROM trades WHERE oms_group = ? ORDER BY id""";
+        try (var database = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve("data/ledger-1/ledger.db"));
+                var select = database.prepareStatement(query)) {
+            select.setInt(1, omsGroup);
+            List<String> rows = new ArrayList<>();
+            try (var row = select.executeQuery()) {
+                while (row.next()) {
+                    rows.add(row.getString(1));
+                }
+            }
+            return rows;
+        } catch (SQLException e) {
+            throw new UncheckedIOException(new IOException(e));
+        }
+    }
+}
