@@ -148,5 +148,27 @@ property tests pause after 1, 40, 300 and 4,096 orders, and require the same res
 | `fok_short`, `fok_own` (a third of the requests are near misses) | 0.88 and 0.55 M/s | 0.48 and 0.26 M/s |
 
 A near miss costs about 5 microseconds in the larger book, and is the slowest request that gives one result. The first one
-works out the totals, and later ones reuse them. An account with very many orders on a deep side can still make a `fok` slow
-again by replacing the one order that blocks it; that delays its group, in slices.
+works out the totals, and later ones reuse them.
+
+### A `fok` that is blocked by its own account
+
+The search for the blocking order walked the account's orders and the book by turns, and remembered its answer in one of
+64 slots. Two instruments that shared a slot took 5 to 7 ms for each `fok` against a million bids. More slots would not
+have mended it: one account can displace its own hint with a nearer order, cancel that, and ask again.
+
+| Option | Outcome |
+| --- | --- |
+| A hint, or a lower bound on the price, for each owner | The same two requests defeat it |
+| A pairing heap for each owner | Its first removal after a million inserts is one step that cannot pause |
+| A second copy of the books' tree, with a side for each owner | Up to 190 bytes an order, and a table of owners |
+| **One treap of (owner, price, age), filled only after 16 turns of the old search** | 72 bytes an indexed order, and every step is logarithmic |
+
+Only the last was built. Its answers are exact, so it needs no place in snapshots or the digest, and its priorities can be
+salted for each process. In the test, with 20,000 orders on each side and a pause after every 40 visited, a repeated `fok`
+paused 384 times before and under 20 now. That test first passed without the fix, because its nearer order did not displace the hint.
+
+### Thin branches
+
+Working out the most memory that an order can take, for the capacities, showed that there was no such figure. Branches
+were never merged, so cancels could leave a chain of them above each leaf. Keeping one order in 64 at scattered prices cost
+566 bytes an order. Branches now merge as leaves do, and the same flow stays under 320.
