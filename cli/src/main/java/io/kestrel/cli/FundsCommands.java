@@ -3,11 +3,14 @@ package io.kestrel.cli;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Venue;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,14 +23,14 @@ final class FundsCommands {
         @Option(names = "--account", paramLabel = "A", required = true)
         private int account;
 
-        @Option(
-                names = "--asset",
-                paramLabel = "I",
-                required = true,
-                description = "0 is the quote asset; I is what instrument I trades.")
+        @Option(names = "--asset", paramLabel = "N", required = true, description = "Its number, as in kestrel assets.")
         private int asset;
 
-        @Option(names = "--amount", paramLabel = "N", required = true, description = "Whole units, above 0.")
+        @Option(
+                names = "--amount",
+                paramLabel = "N",
+                required = true,
+                description = "A count of the asset's units, above 0: 150 is 1.50 with two decimals.")
         private long amount;
 
         @Option(
@@ -76,12 +79,38 @@ final class FundsCommands {
             Venue venue = cluster.venue();
             List<OmsClient> groups = account == null ? venue.groups() : List.of(venue.holderOf(account));
             OmsCall.GetBalances range = account == null ? OmsCall.GetBalances.all() : OmsCall.GetBalances.of(account);
+            Map<Integer, Asset> assets =
+                    groups.get(0).assets().stream().collect(Collectors.toMap(Asset::id, asset -> asset));
             try (Output out = new Output()) {
-                out.row("account", "asset", "available", "frozen");
+                out.row(
+                        "account",
+                        "asset",
+                        "available",
+                        "frozen",
+                        "symbol",
+                        "decimals",
+                        "available_amount",
+                        "frozen_amount");
                 for (OmsClient group : groups) {
-                    group.balances(
-                            range, held -> out.row(held.account(), held.asset(), held.available(), held.frozen()));
+                    group.balances(range, held -> print(held, assets.get(held.asset()), out));
                 }
+            }
+        }
+
+        /** Asset 0 can be deposited before it has a unit. */
+        private static void print(OmsReply.Balance held, @Nullable Asset asset, Output out) {
+            if (asset == null) {
+                out.row(held.account(), held.asset(), held.available(), held.frozen(), "", "", "", "");
+            } else {
+                out.row(
+                        held.account(),
+                        held.asset(),
+                        held.available(),
+                        held.frozen(),
+                        asset.symbol(),
+                        asset.decimals(),
+                        asset.amount(held.available()),
+                        asset.amount(held.frozen()));
             }
         }
     }

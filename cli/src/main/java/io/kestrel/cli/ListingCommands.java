@@ -26,7 +26,20 @@ final class ListingCommands {
             List<OmsReply.Listing> listings = cluster.venue().instruments();
             TradingState venue = cluster.venue().groups().get(0).venue().state();
             try (Output out = new Output()) {
-                out.row("instrument", "symbol", "tick", "lot", "matching_group", "state", "venue_state", "pressure");
+                out.row(
+                        "instrument",
+                        "symbol",
+                        "tick",
+                        "lot",
+                        "matching_group",
+                        "state",
+                        "venue_state",
+                        "pressure",
+                        "base",
+                        "quote",
+                        "base_units",
+                        "quote_units",
+                        "retired");
                 for (OmsReply.Listing listing : listings) {
                     Instrument listed = listing.instrument();
                     out.row(
@@ -37,7 +50,12 @@ final class ListingCommands {
                             listed.matchingGroup(),
                             listing.state(),
                             venue,
-                            listing.pressure());
+                            listing.pressure(),
+                            listed.base(),
+                            listed.quote(),
+                            listing.terms().baseUnits(),
+                            listing.terms().quoteUnits(),
+                            listing.terms().retired());
                 }
             }
         }
@@ -45,12 +63,14 @@ final class ListingCommands {
 
     @Command(name = "add-instrument", description = "List an instrument for trading.")
     static final class AddInstrument extends ClusterCommand {
-        @Option(
-                names = "--instrument",
-                paramLabel = "I",
-                required = true,
-                description = "An unused ID. It trades asset I against asset 0.")
+        @Option(names = "--instrument", paramLabel = "I", required = true, description = "An unused ID.")
         private int id;
+
+        @Option(names = "--base", paramLabel = "N", description = "The asset that is bought and sold. Default: I.")
+        private @Nullable Integer base;
+
+        @Option(names = "--quote", paramLabel = "N", description = "The asset that prices are in. Default: 0.")
+        private int quote;
 
         @Option(names = "--symbol", paramLabel = "TEXT", required = true)
         private String symbol;
@@ -70,11 +90,17 @@ final class ListingCommands {
                 throw new IllegalArgumentException(
                         "--instrument must be between 1 and " + Instrument.MAX_ID + ", not " + id);
             }
+            int baseAsset = base == null ? id : base;
+            AssetCommands.requireAsset("--base", baseAsset);
+            AssetCommands.requireAsset("--quote", quote);
+            if (baseAsset == quote) {
+                throw new IllegalArgumentException("--base and --quote must differ, but both are " + quote);
+            }
             Venue venue = cluster.venue();
             int group = matchingGroup == null ? venue.usualMatchingGroup(id) : matchingGroup;
             // Results that no consumer is registered for could be trimmed before they release any funds.
             Setup.registerConsumers(cluster);
-            venue.list(new Instrument(id, symbol, tick, lot, group));
+            venue.list(new Instrument(id, symbol, tick, lot, group, baseAsset, quote));
             System.out.println("instrument " + id + " is listed on matching-" + group);
         }
     }

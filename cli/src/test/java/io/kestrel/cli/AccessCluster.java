@@ -26,6 +26,9 @@ final class AccessCluster implements AutoCloseable {
     /** Its tick is 0.05 and its lot 0.1. */
     static final int DECIMAL = 5;
 
+    /** The asset that it is quoted in, whose unit is 0.005. */
+    static final int DOLLARS = 100;
+
     static final long FUNDS = 1_000_000_000;
 
     final TestCluster processes;
@@ -40,12 +43,13 @@ final class AccessCluster implements AutoCloseable {
         cluster = Cluster.create(
                 dir, layout.port(processes.port()).instruments(4).accounts(20).gateways(2));
         cluster.up();
-        cluster.venue().list(new Instrument(DECIMAL, "DEC/USD", "0.05", "0.1", 1));
+        cluster.venue().list(new Instrument(DECIMAL, "DEC/USD", "0.05", "0.1", 1, DECIMAL, DOLLARS));
         List<OmsChange.Movement> deposits = new ArrayList<>();
         for (int account = 1; account <= cluster.config().accounts(); account++) {
             for (int asset = 0; asset <= DECIMAL; asset++) {
                 deposits.add(new OmsChange.Movement(account, asset, FUNDS));
             }
+            deposits.add(new OmsChange.Movement(account, DOLLARS, FUNDS));
         }
         cluster.venue().holderOf(1).change(new OmsChange.Transfer("funds", deposits));
     }

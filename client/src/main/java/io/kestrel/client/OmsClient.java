@@ -1,10 +1,13 @@
 package io.kestrel.client;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Operates one order-management group, from any thread. A refusal or a timeout is a {@link KestrelException}. */
@@ -42,6 +45,18 @@ public final class OmsClient {
 
     public OmsReply.Venue venue() {
         return query(new OmsCall.GetVenue(), OmsReply.Venue.class);
+    }
+
+    /** Every asset that has been named or used by a listing, by ID. */
+    public List<Asset> assets() {
+        List<Asset> all = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            int fromId = all.isEmpty() ? 0 : all.get(all.size() - 1).id() + 1;
+            OmsReply.Assets page = query(new OmsCall.GetAssets(fromId), OmsReply.Assets.class);
+            all.addAll(page.assets());
+            more = page.more();
+        }
+        return all;
     }
 
     /** Visits every page. Pages are read at different moments, so they add up only while nothing trades. */

@@ -83,9 +83,11 @@ public record ClusterConfig(
 
     /** The streams that go to the bus. */
     public List<String> publishedStreams() {
-        return Stream.concat(
+        return Stream.of(
                         IntStream.rangeClosed(1, groups("matching")).mapToObj(Streams::results),
-                        IntStream.rangeClosed(1, groups("oms")).mapToObj(Streams::trades))
+                        IntStream.rangeClosed(1, groups("oms")).mapToObj(Streams::trades),
+                        IntStream.rangeClosed(1, groups("oms")).mapToObj(Streams::changes))
+                .flatMap(names -> names)
                 .toList();
     }
 

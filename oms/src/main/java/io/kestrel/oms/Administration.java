@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
-import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.AddAccounts;
@@ -20,18 +20,13 @@ import io.kestrel.protocol.OmsChange.StopAccount;
 import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import io.kestrel.protocol.TradingState;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Applies operators' changes, and writes each into the audit trail. */
+/** Applies operators' changes, and writes each into the audit trail and the changes stream. */
 final class Administration {
-    private static final Pattern SYMBOL = Pattern.compile("[A-Za-z0-9._/-]{1,32}");
-    private static final Pattern POSITIVE_DECIMAL = Pattern.compile("(?=.*[1-9])[0-9]{1,18}(\\.[0-9]{1,18})?");
     private static final Pattern ACCOUNT_NUMBER = Pattern.compile("[1-9][0-9]{0,8}");
     private static final int MAX_SUBJECT_CHARS = 128;
 
@@ -39,12 +34,14 @@ final class Administration {
     private final Treasury treasury;
     private final Sessions sessions;
     private final MatchingLink matching;
+    private final ChangeWriter changes;
 
-    Administration(OmsState state, Treasury treasury, Sessions sessions, MatchingLink matching) {
+    Administration(OmsState state, Treasury treasury, Sessions sessions, MatchingLink matching, ChangeWriter changes) {
         this.state = state;
         this.treasury = treasury;
         this.sessions = sessions;
         this.matching = matching;
+        this.changes = changes;
     }
 
     OmsReply onChange(OmsCall.Admin call, long timeMs) {
@@ -53,48 +50,72 @@ final class Administration {
         if (earlier.isPresent()) {
             return earlier.get();
         }
-        String error = "";
+        String action = AuditText.of(call.change());
         try {
-            apply(call.change());
+            List<Change.Event> effects = apply(call.change());
+            publish(audit(timeMs, call.by(), action, ""), effects);
+            return new OmsReply.Done(false);
         } catch (RefusedException e) {
-            error = requireNonNull(e.getMessage());
+            return new OmsReply.Failed(audit(timeMs, call.by(), action, requireNonNull(e.getMessage()))
+                    .error());
         }
-        state.auditTrail.add(
-                new AuditEntry(state.auditTrail.size() + 1L, timeMs, call.by(), AuditText.of(call.change()), error));
-        return error.isEmpty() ? new OmsReply.Done(false) : new OmsReply.Failed(error);
     }
 
     void onForcedAdmission(long timeMs) {
-
-        state.auditTrail.add(new AuditEntry(
-                state.auditTrail.size() + 1L,
+        AuditEntry entry = audit(
                 timeMs,
                 new Identity(Scope.NODE, "force-admission", 1),
                 "went on from a forced member: changes made after the entry before this one may have been lost",
-                ""));
+                "");
+        publish(entry, List.of());
     }
 
-    private void apply(OmsChange change) {
+    private AuditEntry audit(long timeMs, Identity by, String action, String error) {
+        AuditEntry entry = new AuditEntry(state.auditTrail.size() + 1L, timeMs, by, action, error);
+        state.auditTrail.add(entry);
+        return entry;
+    }
+
+    private void publish(AuditEntry entry, List<Change.Event> effects) {
+        if (state.venue.hasRules2()) {
+            changes.write(entry, effects);
+        }
+    }
+
+    /** Returns what a ledger needs to know of it. */
+    private List<Change.Event> apply(OmsChange change) {
         if (change instanceof Transfer transfer) {
-            treasury.transfer(transfer);
-        } else if (change instanceof SetSupplyCap supply) {
-            treasury.setSupplyCap(supply.cap());
+            return treasury.transfer(transfer);
         } else if (change instanceof ListInstruments list) {
-            list(list.instruments());
+            return openingStreams(new ListingDraft(state).list(list.instruments()));
+        } else if (change instanceof OmsChange.CopyListings copy) {
+            return openingStreams(new ListingDraft(state).copy(copy));
+        } else if (change instanceof OmsChange.AddAsset add) {
+            return new ListingDraft(state).name(add);
+        } else if (change instanceof Revoke revoke) {
+            revoke(revoke.key());
+            return List.of(ChangeWriter.revoked(revoke.key()));
+        }
+        applySetting(change);
+        return List.of();
+    }
+
+    private List<Change.Event> openingStreams(List<Change.Event> listed) {
+        matching.openStreams();
+        return listed;
+    }
+
+    private void applySetting(OmsChange change) {
+        if (change instanceof SetSupplyCap supply) {
+            treasury.setSupplyCap(supply.cap());
         } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {
-            int instrument = trading.instrument();
-            refuseIf(
-                    instrument != 0 && state.venue.matchingGroup(instrument) == 0,
-                    "instrument " + instrument + " is not listed");
-            state.venue.setState(instrument, trading.state());
+            setTrading(trading);
         } else if (change instanceof StopAccount stop) {
             stop(stop);
         } else if (change instanceof SetLimits limits) {
             setLimits(limits);
-        } else if (change instanceof Revoke revoke) {
-            revoke(revoke.key());
         } else {
             int version = ((SetRules) change).version();
             refuseIf(
@@ -103,41 +124,15 @@ final class Administration {
         }
     }
 
-    private void list(List<Instrument> instruments) {
-        Map<Integer, Instrument> added = new LinkedHashMap<>();
-        Set<String> symbols = new HashSet<>();
-        for (Instrument instrument : instruments) {
-            checkForm(instrument);
-            int id = instrument.id();
-            Instrument listed = state.venue.matchingGroup(id) != 0 ? state.venue.instrument(id) : added.get(id);
-            if (listed == null) {
-                String symbol = instrument.symbol();
-                refuseIf(state.venue.hasSymbol(symbol) || !symbols.add(symbol), "the symbol " + symbol + " is taken");
-                added.put(id, instrument);
-            } else if (!listed.equals(instrument)) {
-                throw new RefusedException("instrument " + id + " is listed already, as " + AuditText.of(listed));
-            }
-        }
-        added.values().forEach(state.venue::list);
-        matching.openStreams();
-    }
-
-    private static void checkForm(Instrument instrument) {
-        String name = "instrument " + instrument.id();
-        int group = instrument.matchingGroup();
+    private void setTrading(SetTrading trading) {
+        int instrument = trading.instrument();
         refuseIf(
-                instrument.id() < 1 || instrument.id() > Instrument.MAX_ID,
-                name + " is not from 1 to " + Instrument.MAX_ID);
+                instrument != 0 && state.venue.matchingGroup(instrument) == 0,
+                "instrument " + instrument + " is not listed");
         refuseIf(
-                group < 1 || group > Instrument.MAX_MATCHING_GROUP,
-                name + " needs a matching group from 1 to " + Instrument.MAX_MATCHING_GROUP);
-        refuseIf(
-                !SYMBOL.matcher(instrument.symbol()).matches(),
-                name + " needs a symbol of 1 to 32 letters, digits or . _ / -");
-        refuseIf(
-                !POSITIVE_DECIMAL.matcher(instrument.tick()).matches()
-                        || !POSITIVE_DECIMAL.matcher(instrument.lot()).matches(),
-                name + " needs a tick and a lot that are positive decimals, such as 0.01");
+                trading.state() == TradingState.OPEN && state.venue.isRetired(instrument),
+                "instrument " + instrument + " is retired, because its tick and lot contradict its assets' units");
+        state.venue.setState(instrument, trading.state());
     }
 
     private void addAccounts(AccountRange range) {

@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.AddAccounts;
@@ -37,8 +38,15 @@ final class AuditText {
     }
 
     static String of(Instrument instrument) {
+        String assets =
+                instrument.hasDefaultAssets() ? "" : ", base " + instrument.base() + ", quote " + instrument.quote();
         return instrument.id() + " " + instrument.symbol() + " (tick " + instrument.tick() + ", lot " + instrument.lot()
-                + ", matching group " + instrument.matchingGroup() + ")";
+                + ", matching group " + instrument.matchingGroup() + assets + ")";
+    }
+
+    static String of(Asset asset) {
+        return "asset " + asset.id() + (asset.symbol().isEmpty() ? "" : " " + asset.symbol()) + " (unit " + asset.unit()
+                + ")";
     }
 
     private static String describe(OmsChange change) {
@@ -48,6 +56,11 @@ final class AuditText {
             return "set the supply cap to " + supply.cap();
         } else if (change instanceof ListInstruments list) {
             return "list " + firstOf(list.instruments(), AuditText::of);
+        } else if (change instanceof OmsChange.AddAsset add) {
+            return (add.revalue() ? "name and revalue " : "name ") + of(add.asset());
+        } else if (change instanceof OmsChange.CopyListings copy) {
+            return "copy " + copy.assets().size() + " assets and "
+                    + copy.listings().size() + " instruments from the first group";
         } else if (change instanceof AddAccounts add) {
             AccountRange range = add.accounts();
             return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();

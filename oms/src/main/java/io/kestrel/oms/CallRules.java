@@ -58,6 +58,8 @@ final class CallRules {
             items = transfer.movements().size();
         } else if (change instanceof OmsChange.ListInstruments list) {
             items = list.instruments().size();
+        } else if (change instanceof OmsChange.CopyListings copy) {
+            items = copy.assets().size() + copy.listings().size();
         }
         return items > OmsChange.MAX_ITEMS
                 ? "a change has " + items + " items, and the limit is " + OmsChange.MAX_ITEMS

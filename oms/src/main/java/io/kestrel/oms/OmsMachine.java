@@ -2,6 +2,7 @@ package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NodeMessage;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Machine;
+import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +48,7 @@ public final class OmsMachine implements Machine {
     private final Intake intake;
     private final Settlement settlement;
     private final Administration administration;
+    private final Opening opening;
     private final Queries queries;
     /** Names already checked, since every block asks. */
     private final Set<String> receiptStreams = new HashSet<>();
@@ -59,8 +62,11 @@ public final class OmsMachine implements Machine {
         Treasury treasury = new Treasury(state);
         leases = sessions.leases();
         intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
-        settlement = new Settlement(group, state, receipts, reporter, outboxes.named(Streams.trades(group)));
-        administration = new Administration(state, treasury, sessions, matching);
+        Outbox trades = outboxes.named(Streams.trades(group));
+        settlement = new Settlement(group, state, receipts, reporter, trades);
+        ChangeWriter changes = new ChangeWriter(outboxes.named(Streams.changes(group)), trades);
+        administration = new Administration(state, treasury, sessions, matching, changes);
+        opening = new Opening(state, changes, settlement::settledThrough);
         queries = new Queries(group, state, receipts, reporter, treasury);
     }
 
@@ -125,13 +131,15 @@ public final class OmsMachine implements Machine {
 
     @Override
     public boolean isPaused() {
-        return intake.isPaused() || receipts.isPaused();
+        return intake.isPaused() || receipts.isPaused() || opening.isPaused();
     }
 
     @Override
     public void resume() {
         if (intake.isPaused()) {
             intake.resume();
+        } else if (opening.isPaused()) {
+            opening.resume();
         } else {
             receipts.resume();
         }
@@ -201,20 +209,31 @@ public final class OmsMachine implements Machine {
     public void startRules(int version, long timeMs) {
         state.venue.set(Venue.RULES_VERSION, version);
         checkRules();
-        state.memory.startLayout(OmsState.LAYOUT_OF_RULES_2);
+        state.startRules2();
+        new ListingDraft(state).startRules2();
+        opening.start(Change.Cause.START, timeMs);
     }
 
     @Override
     public void startGeneration(long generation) {
         state.accounts.startGeneration(generation);
+        state.venue.noteRestored();
     }
 
     @Override
     public void startEra(long era, long timeMs) {
-        if (era > state.venue.get(Venue.ERA)) {
+        boolean forced = era > state.venue.get(Venue.ERA);
+        if (forced) {
             state.venue.set(Venue.ERA, era);
             state.accounts.startEra(era);
             administration.onForcedAdmission(timeMs);
+        }
+        // Every leader's first entry comes here, so nothing has changed since a restore.
+        if (state.venue.hasRules2()) {
+            boolean restored = state.venue.takeRestored();
+            if (restored || forced) {
+                opening.start(restored ? Change.Cause.RESTORE : Change.Cause.FORCED_ADMISSION, timeMs);
+            }
         }
     }
 

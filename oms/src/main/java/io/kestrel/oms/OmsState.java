@@ -16,10 +16,21 @@ final class OmsState {
     final Holdings holdings = new Holdings(memory, accounts);
     final OrderPages pages = new OrderPages(memory, accounts);
     final OpenOrders orders = new OpenOrders(memory, pages);
+    final Amends amends = new Amends(memory.since(LAYOUT_OF_RULES_2), accounts, orders);
+    final Capacities capacities = new Capacities(memory.since(LAYOUT_OF_RULES_2));
     final SentRequests sent = new SentRequests(memory);
     final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     final Revocations revocations = new Revocations(memory);
     final RecordList<AuditEntry> auditTrail = new RecordList<>(memory, AuditEntry.class);
     final Notebooks notebooks = new Notebooks(memory, accounts);
+    final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     final Limits limits = new Limits(accounts, venue);
+
+    /** Call it once, from the entry that starts the second rules. */
+    void startRules2() {
+        memory.startLayout(LAYOUT_OF_RULES_2);
+        holdings.startRules2();
+        pages.startRules2();
+        capacities.startRules2();
+    }
 }

@@ -1,6 +1,8 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
@@ -37,6 +39,9 @@ final class Queries {
     OmsReply answer(OmsCall.Query query) {
         if (query instanceof OmsCall.GetInstruments get) {
             return instruments(get.afterId());
+        } else if (query instanceof OmsCall.GetAssets get) {
+            List<Asset> page = state.assets.from(get.fromId(), PAGE_ITEMS);
+            return new OmsReply.Assets(page, page.size() == PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetBalances get) {
             boolean stranger = get.account() == get.lastAccount()
                     && get.afterAsset() < 0
@@ -97,7 +102,9 @@ final class Queries {
         while (id < venue.highestInstrument() && page.size() < PAGE_ITEMS) {
             int matchingGroup = venue.matchingGroup(++id);
             if (matchingGroup != 0) {
-                page.add(new Listing(venue.instrument(id), venue.state(id), venue.effectivePressure(matchingGroup)));
+                Change.Listed listed = venue.listing(id);
+                page.add(new Listing(
+                        listed.instrument(), venue.state(id), venue.effectivePressure(matchingGroup), listed.terms()));
             }
         }
         return new OmsReply.Instruments(page, id < venue.highestInstrument());
@@ -118,7 +125,8 @@ final class Queries {
                         accounts.getInt(slot, Accounts.OPEN_ORDERS),
                         accounts.has(slot, Accounts.STOPPED),
                         state.limits.ordersPerSecond(slot),
-                        state.limits.openOrders(slot)));
+                        state.limits.openOrders(slot),
+                        (int) accounts.detail(slot, Accounts.KEY_SERIAL)));
             }
         }
         return new OmsReply.Accounts(page, account < accounts.highestUsedAccount());

@@ -30,6 +30,10 @@ final class RecordList<T> {
         return starts.length();
     }
 
+    long bytes() {
+        return (long) Long.BYTES * (starts.length() + words.length());
+    }
+
     /** Returns the record's index. */
     int add(T record) {
         DirectBuffer encoded = codec.encode(record, 1);

@@ -13,7 +13,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Adds up deposits, holdings and orders by asset, each from its own records so that the verifier can compare them. It
  * reads the three tables in the order that they lie in memory, a slice a page.
  */
-record TotalsScan(OmsState state, Treasury treasury) {
+record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
     private static final int DEPOSITS = 0;
     private static final int HOLDINGS = 1;
     private static final int ORDERS = 2;
@@ -24,6 +24,10 @@ record TotalsScan(OmsState state, Treasury treasury) {
         long available;
         long frozen;
         long needed;
+    }
+
+    TotalsScan(OmsState state, Treasury treasury) {
+        this(state, treasury, new Collateral(state));
     }
 
     OmsReply page(OmsCall.GetTotals at) {
@@ -51,7 +55,7 @@ record TotalsScan(OmsState state, Treasury treasury) {
 
     private int rows(int section) {
         return switch (section) {
-            case DEPOSITS -> state.venue.highestInstrument() + 1;
+            case DEPOSITS -> treasury.assetLimit();
             case HOLDINGS -> state.holdings.count() + 1;
             default -> state.orders.limit();
         };
@@ -67,8 +71,7 @@ record TotalsScan(OmsState state, Treasury treasury) {
             sums.frozen += state.holdings.frozen(row);
         } else if (section == ORDERS && OpenOrders.isInUse(orders.view(row))) {
             long order = orders.view(row);
-            sums(byAsset, OpenOrders.buys(order) ? Holdings.CASH : OpenOrders.instrument(order)).needed +=
-                    OpenOrders.frozenPerLot(order) * OpenOrders.open(order);
+            sums(byAsset, state.holdings.asset(OpenOrders.holding(order))).needed += collateral.heldBy(order);
         }
     }
 

@@ -1,7 +1,9 @@
 package io.kestrel.oms;
 
 import static io.kestrel.oms.RefusedException.refuseIf;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsChange.Transfer;
@@ -9,6 +11,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,11 @@ final class Treasury {
         this.state = state;
         deposited = state.memory.array(1);
         keys = new Table(state.memory, 2);
+    }
+
+    /** One more than the highest asset that was ever transferred. */
+    int assetLimit() {
+        return deposited.length();
     }
 
     long deposited(int asset) {
@@ -64,11 +72,14 @@ final class Treasury {
      * Applies a transfer that has no earlier reply. Its outcome must be the audit trail's next entry. A refusal uses the
      * key too, or a delayed copy could take effect after its sender was told that it had not.
      */
-    void transfer(Transfer transfer) {
+    List<Change.Event> transfer(Transfer transfer) {
         int keyChars = transfer.key().length();
         refuseIf(
                 keyChars < 1 || keyChars > MAX_KEY_CHARS,
                 "a transfer's key must have 1 to " + MAX_KEY_CHARS + " characters");
+        refuseIf(
+                state.venue.hasRules2() && transfer.key().getBytes(UTF_8).length > Change.MAX_NAME_BYTES,
+                "a transfer's key has at most " + Change.MAX_NAME_BYTES + " bytes of UTF-8");
         Fingerprint key = Fingerprint.of(transfer.key());
         refuseIf(key.findIn(keys) != Pool.NONE, "this key was used for a transfer with other content");
         refuseIf(keys.size() >= MAX_KEYS, "this group holds its limit of " + MAX_KEYS + " transfer keys");
@@ -77,12 +88,21 @@ final class Treasury {
         keys.set(row, AUDIT_INDEX, state.auditTrail.size());
         rehearse(transfer.movements());
         state.holdings.raiseVersion();
+        List<Change.Event> moved = new ArrayList<>();
         for (Movement movement : transfer.movements()) {
             int holding = state.holdings.open(state.accounts.open(movement.account()), movement.asset());
             state.holdings.credit(holding, movement.amount());
             deposited.grow(movement.asset() + 1);
             deposited.add(movement.asset(), movement.amount());
+            moved.add(new Change.Transferred(
+                    transfer.key(),
+                    moved.size(),
+                    transfer.movements().size(),
+                    movement.account(),
+                    movement.asset(),
+                    movement.amount()));
         }
+        return moved;
     }
 
     /** Runs through the movements on scratch copies, so that a transfer is refused before any of it is applied. */
@@ -95,7 +115,7 @@ final class Treasury {
             int asset = movement.asset();
             long amount = movement.amount();
             check(state.accounts.isPlaced(movement.account()), movement, "the account is not in this group");
-            check(asset == Holdings.CASH || state.venue.matchingGroup(asset) != 0, movement, "the asset is unknown");
+            check(isKnown(asset), movement, "the asset is unknown");
             Holding holding = new Holding(movement.account(), asset);
             long available = balances.getOrDefault(holding, state.holdings.available(state.holdings.find(slot, asset)));
             long supply = supplies.getOrDefault(asset, deposited(asset));
@@ -111,6 +131,11 @@ final class Treasury {
         }
     }
 
+    private boolean isKnown(int asset) {
+        return asset == Holdings.CASH
+                || (state.venue.hasRules2() ? state.assets.has(asset) : state.venue.matchingGroup(asset) != 0);
+    }
+
     private static void check(boolean right, Movement movement, String cause) {
         if (!right) {
             throw new RefusedException("cannot move " + describe(movement) + ": " + cause);
@@ -122,6 +147,6 @@ final class Treasury {
     }
 
     private static long content(Transfer transfer) {
-        return Fingerprint.of(TRANSFER.encode(transfer)).high();
+        return Fingerprint.of(TRANSFER.encode(transfer, 1)).high();
     }
 }

@@ -1,7 +1,9 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -26,6 +28,7 @@ final class Venue {
     private static final Pressure[] PRESSURES = Pressure.values();
     private static final int STATE_SHIFT = 8;
     private static final long BYTE = 0xFF;
+    private static final long RETIRED = 1 << 16;
 
     // The words of an instrument's terms.
     private static final int BASE = 0;
@@ -35,7 +38,7 @@ final class Venue {
     private static final int TERM_WORDS = 4;
 
     private final LongArray fields;
-    /** By instrument: its index in the definitions (high half), its state and its matching group. 0 is the venue. */
+    /** By instrument: its index in the definitions (high half), whether it is retired, its state and its matching group. 0 is the venue. */
     private final LongArray listings;
 
     private final RecordList<Instrument> definitions;
@@ -49,6 +52,8 @@ final class Venue {
      */
     private final LongArray terms;
 
+    private final LongArray restored;
+
     Venue(Memory memory) {
         fields = memory.array(FIELDS);
         listings = memory.array(1);
@@ -57,6 +62,7 @@ final class Venue {
         pressures = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
+        restored = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
     }
 
     long get(int field) {
@@ -78,6 +84,20 @@ final class Venue {
 
     boolean hasRules2() {
         return get(RULES_VERSION) >= 2;
+    }
+
+    /** A backup from under the first rules needs no note: the opening comes with the second. */
+    void noteRestored() {
+        if (hasRules2()) {
+            restored.set(0, 1);
+        }
+    }
+
+    /** Whether the state has come from a backup since this was last asked. */
+    boolean takeRestored() {
+        boolean was = restored.get(0) != 0;
+        restored.set(0, 0);
+        return was;
     }
 
     /** The asset that a listed instrument's sellers deliver. */
@@ -102,7 +122,7 @@ final class Venue {
 
     private long term(int instrument, int word) {
         int at = instrument * TERM_WORDS + word;
-        return at < terms.length() ? terms.get(at) : 0;
+        return at >= 0 && at < terms.length() ? terms.get(at) : 0;
     }
 
     /** Zero for an instrument that is not listed. */
@@ -117,12 +137,22 @@ final class Venue {
                 .toList();
     }
 
-    Instrument instrument(int id) {
+    Change.Listed listing(int id) {
+        return new Change.Listed(
+                definition(id).withAssets(base(id), quote(id)),
+                new Terms(baseUnits(id), quoteUnits(id), isRetired(id)));
+    }
+
+    private Instrument definition(int id) {
         return definitions.get((int) (listings.get(id) >>> Integer.SIZE));
     }
 
+    boolean isRetired(int instrument) {
+        return (listings.get(instrument) & RETIRED) != 0;
+    }
+
     int instrumentCount() {
-        return definitions.size();
+        return symbols.size();
     }
 
     int highestInstrument() {
@@ -133,11 +163,38 @@ final class Venue {
         return Fingerprint.of(symbol).findIn(symbols) != Pool.NONE;
     }
 
-    void list(Instrument instrument) {
-        listings.grow(instrument.id() + 1);
-        listings.set(instrument.id(), (long) definitions.add(instrument) << Integer.SIZE | instrument.matchingGroup());
+    /** Adds an instrument, or changes whether it is retired or what it is called. */
+    void list(Instrument instrument, Terms given) {
+        int id = instrument.id();
+        if (matchingGroup(id) == 0) {
+            listings.grow(id + 1);
+            define(instrument);
+            instrumentsInGroup.add(instrument.matchingGroup(), 1);
+            setTerm(id, BASE, instrument.base() - (long) id);
+            setTerm(id, QUOTE, instrument.quote());
+            setTerm(id, BASE_UNITS, given.baseUnits() - 1);
+            setTerm(id, QUOTE_UNITS, given.quoteUnits() - 1);
+        } else if (!definition(id).symbol().equals(instrument.symbol())) {
+            symbols.remove(Fingerprint.of(definition(id).symbol()).findIn(symbols));
+            define(instrument);
+        }
+        if (given.retired() != isRetired(id)) {
+            listings.set(id, listings.get(id) ^ RETIRED);
+            setState(id, state(id) == TradingState.HALTED ? TradingState.HALTED : TradingState.CANCEL_ONLY);
+        }
+    }
+
+    private void define(Instrument instrument) {
+        long flags = (int) listings.get(instrument.id()) | instrument.matchingGroup();
+        listings.set(instrument.id(), (long) definitions.add(instrument) << Integer.SIZE | flags);
         Fingerprint.of(instrument.symbol()).insertInto(symbols);
-        instrumentsInGroup.add(instrument.matchingGroup(), 1);
+    }
+
+    private void setTerm(int instrument, int word, long difference) {
+        if (difference != 0) {
+            terms.grow((instrument + 1) * TERM_WORDS);
+            terms.set(instrument * TERM_WORDS + word, difference);
+        }
     }
 
     /** Of a listed instrument, or of the venue for 0. */

@@ -128,7 +128,7 @@ class AdministrationTest {
                             .isEmpty())
                     .isEqualTo(scope == Scope.NODE);
             assertThat(vet(key, true, new OmsCall.GetVenue()).isEmpty())
-                    .isEqualTo(scope != Scope.TRADE && scope != Scope.PUBLISH);
+                    .isEqualTo(scope == Scope.READ || scope == Scope.ADMIN || scope == Scope.NODE);
         }
         assertThat(vet(new Identity(Scope.ADMIN, "bob", 1), false, new OmsCall.Admin(TestOms.ADMIN, halt)))
                 .contains("must name");

@@ -26,15 +26,23 @@ final class Exchange {
     private final Map<String, Long> delivered = new HashMap<>();
 
     Exchange(int omsGroups, int matchingGroups, int accounts) {
+        this(
+                omsGroups,
+                matchingGroups,
+                accounts,
+                IntStream.rangeClosed(1, INSTRUMENTS)
+                        .mapToObj(id -> new Instrument(id, "I" + id, "0.01", "1", (id - 1) % matchingGroups + 1))
+                        .toList());
+    }
+
+    Exchange(int omsGroups, int matchingGroups, int accounts, List<Instrument> instruments) {
         for (int group = 1; group <= matchingGroups; group++) {
             matchers.add(new MatchingMachine(group, TestOms.outboxes(matchingStreams)));
         }
         for (int group = 1; group <= omsGroups; group++) {
             TestOms replica = new TestOms(group);
             replica.apply(new OmsChange.SetSupplyCap(Long.MAX_VALUE / omsGroups));
-            replica.apply(new OmsChange.ListInstruments(IntStream.rangeClosed(1, INSTRUMENTS)
-                    .mapToObj(id -> new Instrument(id, "I" + id, "0.01", "1", matchingGroupOf(id)))
-                    .toList()));
+            replica.apply(new OmsChange.ListInstruments(instruments));
             replica.apply(new OmsChange.AddAccounts(new AccountRange(group, accounts, omsGroups)));
             groups.add(replica);
         }

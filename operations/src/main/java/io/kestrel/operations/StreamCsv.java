@@ -2,6 +2,7 @@ package io.kestrel.operations;
 
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
@@ -9,13 +10,14 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.TradeId;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
-/** Turns the messages of one stream into CSV rows. No field ever needs quoting. */
+/** Turns the messages of one stream into CSV rows. */
 public final class StreamCsv {
     private static final String NUMBER = "-[1-9][0-9]{0,2}";
 
@@ -30,31 +32,42 @@ public final class StreamCsv {
     private final Map<Enum<?>, String> labels = new HashMap<>();
     private final String columns;
     private final Consumer<StringBuilder> fields;
+    private final int sourceGroup;
+
+    /** Of the message that is being written. */
+    private long id;
 
     public StreamCsv(String stream) {
-        if (!stream.matches("(results|trades|reports|book|(orders|receipts)" + NUMBER + ")" + NUMBER)) {
+        if (!stream.matches("(results|trades|changes|reports|book|(orders|receipts)" + NUMBER + ")" + NUMBER)) {
             throw new IllegalArgumentException("'" + stream + "' is not the name of a stream, such as results-1, "
-                    + "trades-1, orders-1-1, receipts-1-1, reports-1 or book-1");
+                    + "trades-1, changes-1, orders-1-1, receipts-1-1, reports-1 or book-1");
         }
+        sourceGroup = Streams.source(stream);
         switch (Streams.kind(stream)) {
             case "results" -> {
-                columns = "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity";
+                columns =
+                        "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id";
                 fields = this::result;
             }
             case "trades" -> {
-                columns = "group,result_id,instrument,buyer,seller,price,quantity";
+                columns =
+                        "group,result_id,instrument,buyer,seller,price,quantity,time_ms,trade_id,taker_side,buyer_request,seller_request";
                 fields = this::trade;
+            }
+            case "changes" -> {
+                columns = ChangeCsv.COLUMNS;
+                fields = row -> row.append(ChangeCsv.row(Change.CODEC.read(message)));
             }
             case "orders" -> {
                 columns = "account,request,action,instrument,side,tif,price,quantity,target";
                 fields = this::order;
             }
             case "receipts" -> {
-                columns = "oms_group,first_sequence,count";
+                columns = "oms_group,first_sequence,count,time_ms";
                 fields = this::receipt;
             }
             case "book" -> {
-                columns = "kind,instrument,side,price,quantity";
+                columns = "kind,instrument,side,price,quantity,time_ms,trade_id";
                 fields = this::change;
             }
             default -> {
@@ -73,7 +86,7 @@ public final class StreamCsv {
     public CharSequence rows(long afterId, DirectBuffer blockMessages, long limit) {
         out.setLength(0);
         messages.wrap(blockMessages);
-        for (long id = afterId + 1; id - afterId <= limit && messages.nextMessage(message); id++) {
+        for (id = afterId + 1; id - afterId <= limit && messages.nextMessage(message); id++) {
             fields.accept(out.append(id).append(',').append(id - 1).append(','));
             out.append('\n');
         }
@@ -89,8 +102,11 @@ public final class StreamCsv {
         field(row, result.request);
         field(row, result.makerAccount, fill);
         field(row, result.makerRequest, fill);
-        field(row, result.price, fill);
-        field(row, result.quantity, result.kind != Result.Kind.MISSED);
+        boolean amended = result.kind == Result.Kind.AMENDED;
+        field(row, result.price, fill || amended);
+        field(row, amended ? result.open : result.quantity, result.kind != Result.Kind.MISSED);
+        time(row, result.timeMs);
+        row.append(',').append(fill ? TradeId.of(sourceGroup, id, result) : "");
     }
 
     private void trade(StringBuilder row) {
@@ -101,6 +117,11 @@ public final class StreamCsv {
         field(row, trade.seller);
         field(row, trade.price);
         field(row, trade.quantity);
+        time(row, trade.timeMs);
+        boolean detailed = trade.timeMs != 0;
+        row.append(',').append(trade.id()).append(!detailed ? "," : trade.takerBuys ? ",buy" : ",sell");
+        field(row, trade.buyerRequest, detailed);
+        field(row, trade.sellerRequest, detailed);
     }
 
     private void order(StringBuilder row) {
@@ -109,9 +130,10 @@ public final class StreamCsv {
         field(row, request.number);
         row.append(',').append(label(request.action));
         field(row, request.instrument);
-        row.append(enters ? (request.buy ? ",buy," : ",sell,") + label(request.tif) : ",,");
-        field(row, request.price, enters);
-        field(row, request.quantity, enters || request.action == Action.REDUCE);
+        row.append(!enters ? "," : request.buy ? ",buy" : ",sell");
+        row.append(',').append(request.hasPrice() ? label(request.tif) : "");
+        field(row, request.price, request.hasPrice());
+        field(row, request.quantity, request.hasPrice() || request.action == Action.REDUCE);
         field(row, request.target, request.hasTarget());
     }
 
@@ -120,6 +142,7 @@ public final class StreamCsv {
         row.append(receipt.omsGroup());
         field(row, receipt.firstSequence());
         field(row, receipt.count());
+        time(row, receipt.timeMs());
     }
 
     private void change(StringBuilder row) {
@@ -129,6 +152,13 @@ public final class StreamCsv {
         row.append(!level ? "," : change.buy ? ",buy" : ",sell");
         field(row, change.price, level);
         field(row, change.lots, level);
+        time(row, change.timeMs);
+        row.append(',').append(change.timeMs == 0 ? "" : change.tradeId(sourceGroup));
+    }
+
+    /** Messages from 0.1.0 have none. */
+    private static void time(StringBuilder row, long timeMs) {
+        field(row, timeMs, timeMs != 0);
     }
 
     private static void field(StringBuilder row, long value) {

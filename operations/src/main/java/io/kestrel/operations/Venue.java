@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -12,8 +13,6 @@ import io.kestrel.protocol.OmsReply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** All order-management groups as one: sends each change to the groups that it concerns. */
@@ -76,7 +75,24 @@ public final class Venue {
         if (instrument.matchingGroup() < 1 || instrument.matchingGroup() > matchingGroups) {
             throw new IllegalArgumentException("the cluster has no group matching-" + instrument.matchingGroup());
         }
-        groups.forEach(group -> group.change(new OmsChange.ListInstruments(List.of(instrument))));
+        groups.get(0).change(new OmsChange.ListInstruments(List.of(instrument)));
+        copyMarket();
+    }
+
+    public void name(OmsChange.AddAsset asset) {
+        groups.get(0).change(asset);
+        copyMarket();
+    }
+
+    public List<Asset> assets() {
+        return groups.get(0).assets();
+    }
+
+    private void copyMarket() {
+        if (groups.size() > 1) {
+            Market first = Market.of(groups.get(0));
+            groups.stream().skip(1).forEach(first::copyTo);
+        }
     }
 
     /**
@@ -127,23 +143,13 @@ public final class Venue {
         }
     }
 
-    /** Gives every group the first group's instruments, and a plain one for each unused ID up to {@code count}. */
+    /** Gives every group the first group's assets and instruments, and a plain instrument for each unused ID up to {@code count}. */
     void listNumberedInstruments(int count) {
-        Map<Integer, Instrument> wanted = new TreeMap<>();
-        instruments().forEach(listing -> wanted.put(listing.instrument().id(), listing.instrument()));
-        for (int id = 1; id <= count; id++) {
-            wanted.putIfAbsent(id, new Instrument(id, "I" + id, "1", "1", usualMatchingGroup(id)));
-        }
-        for (OmsClient group : groups) {
-            Map<Integer, Instrument> absent = new TreeMap<>(wanted);
-            instrumentsOf(group)
-                    .forEach(listing -> absent.remove(listing.instrument().id()));
-            List<Instrument> missing = List.copyOf(absent.values());
-            for (int from = 0; from < missing.size(); from += OmsChange.MAX_ITEMS) {
-                group.change(new OmsChange.ListInstruments(
-                        missing.subList(from, Math.min(missing.size(), from + OmsChange.MAX_ITEMS))));
-            }
-        }
+        OmsClient first = groups.get(0);
+        Market.inBatches(
+                Market.of(first).missingUpTo(count, this::usualMatchingGroup),
+                some -> first.change(new OmsChange.ListInstruments(some)));
+        copyMarket();
     }
 
     public static List<OmsReply.Listing> instrumentsOf(OmsClient group) {

@@ -66,7 +66,7 @@ public record Change(long timeMs, long afterTradeId, long number, Event event) {
 
     /** Why there is an opening. */
     public enum Cause {
-        /** The group is new, or was upgraded from 0.1.0. */
+        /** The group is new, or its data or backup came from 0.1.0. */
         START,
         RESTORE,
         FORCED_ADMISSION

@@ -28,4 +28,17 @@ public record Instrument(
     public Instrument(int id, String symbol, String tick, String lot, int matchingGroup) {
         this(id, symbol, tick, lot, matchingGroup, id, 0);
     }
+
+    public Instrument withSymbol(String other) {
+        return new Instrument(id, other, tick, lot, matchingGroup, base, quote);
+    }
+
+    public Instrument withAssets(int otherBase, int otherQuote) {
+        return new Instrument(id, symbol, tick, lot, matchingGroup, otherBase, otherQuote);
+    }
+
+    /** Whether it trades the asset of its own number against asset 0, as a tape's instruments do. */
+    public boolean hasDefaultAssets() {
+        return base == id && quote == 0;
+    }
 }

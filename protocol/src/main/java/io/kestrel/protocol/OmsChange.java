@@ -29,7 +29,10 @@ public sealed interface OmsChange {
     @Tag(2)
     record SetSupplyCap(long cap) implements OmsChange {}
 
-    /** An instrument that is listed already must be given exactly as it was. */
+    /**
+     * An instrument's lot, and its tick times its lot, must be whole numbers of its assets' units. One that is listed
+     * already must be given exactly as it was.
+     */
     @Tag(3)
     record ListInstruments(List<Instrument> instruments) implements OmsChange {}
 
@@ -56,4 +59,19 @@ public sealed interface OmsChange {
     /** Applies this version of the rules to everything later in the log. The version never falls. */
     @Tag(9)
     record SetRules(int version) implements OmsChange {}
+
+    /**
+     * Names an asset, once. One that a listing has used keeps the unit that it took then.
+     *
+     * @param revalue lets it take the unit of a retired listing instead, which changes what every balance is worth
+     */
+    @Tag(10)
+    record AddAsset(Asset asset, boolean revalue) implements OmsChange {}
+
+    /**
+     * Gives a group assets and instruments exactly as the first group has them. Groups that each worked out the units
+     * for themselves could differ, if they heard of listings in different orders.
+     */
+    @Tag(11)
+    record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {}
 }

@@ -133,7 +133,7 @@ public sealed interface OmsReply {
     @Tag(12)
     record Notes(List<Note> notes, long writersLastRequest) implements OmsReply {}
 
-    /** An account's counters, and the limits that apply to it. */
+    /** An account's counters, the limits that apply to it, and the serial of the key that last logged in. */
     record Account(
             int account,
             long lastRequest,
@@ -141,5 +141,6 @@ public sealed interface OmsReply {
             int openOrders,
             boolean stopped,
             int ordersPerSecond,
-            int openOrdersLimit) {}
+            int openOrdersLimit,
+            @Since(2) int keySerial) {}
 }

@@ -1,0 +1,65 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Asset;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Table;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The assets that have been named or used by a listing. */
+final class Assets {
+    /** By asset: its index in the definitions, plus one. */
+    private final LongArray places;
+
+    private final RecordList<Asset> definitions;
+    private final Table symbols;
+
+    Assets(Memory memory) {
+        places = memory.array(0);
+        definitions = new RecordList<>(memory, Asset.class);
+        symbols = new Table(memory, 0);
+    }
+
+    boolean has(int id) {
+        return id >= 0 && id < limit() && places.get(id) != 0;
+    }
+
+    @Nullable
+    Asset find(int id) {
+        return has(id) ? definitions.get((int) places.get(id) - 1) : null;
+    }
+
+    /** One more than the highest ID. */
+    int limit() {
+        return places.length();
+    }
+
+    /** Up to {@code count} assets, by ID. */
+    List<Asset> from(int firstId, int count) {
+        return IntStream.range(Math.max(firstId, 0), limit())
+                .filter(this::has)
+                .limit(count)
+                .mapToObj(id -> definitions.get((int) places.get(id) - 1))
+                .toList();
+    }
+
+    boolean hasSymbol(String symbol) {
+        return Fingerprint.of(symbol).findIn(symbols) != Pool.NONE;
+    }
+
+    /** Adds an asset, or replaces one that has no symbol. */
+    void define(Asset asset) {
+        places.grow(asset.id() + 1);
+        places.set(asset.id(), definitions.add(asset) + 1L);
+        if (!asset.symbol().isEmpty()) {
+            Fingerprint.of(asset.symbol()).insertInto(symbols);
+        }
+    }
+
+    long bytes() {
+        return definitions.bytes() + (long) Long.BYTES * limit();
+    }
+}

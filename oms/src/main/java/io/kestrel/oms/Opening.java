@@ -1,0 +1,110 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Instrument;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * States all that the group holds in its changes stream, a slice at a time. The machine is paused meanwhile, so the
+ * opening shows one moment and no snapshot falls inside it.
+ */
+final class Opening {
+    static final int SLICE_ROWS = 2_000;
+
+    private enum Section {
+        RESULTS,
+        ASSETS,
+        LISTINGS,
+        REVOCATIONS,
+        BALANCES
+    }
+
+    private static final Section[] SECTIONS = Section.values();
+
+    private final OmsState state;
+    private final ChangeWriter changes;
+    private final IntToLongFunction settledThrough;
+
+    private long timeMs;
+    private int section = SECTIONS.length;
+    private int row;
+    private long balances;
+
+    /** {@code settledThrough} gives the last result that has been applied of a matching group. */
+    Opening(OmsState state, ChangeWriter changes, IntToLongFunction settledThrough) {
+        this.state = state;
+        this.changes = changes;
+        this.settledThrough = settledThrough;
+    }
+
+    void start(Change.Cause cause, long entryTimeMs) {
+        timeMs = entryTimeMs;
+        section = 0;
+        row = 0;
+        balances = 0;
+        write(new Change.OpeningStarted(cause));
+        resume();
+    }
+
+    boolean isPaused() {
+        return section < SECTIONS.length;
+    }
+
+    void resume() {
+        for (int budget = SLICE_ROWS; budget > 0 && isPaused(); budget--) {
+            if (row < rows(SECTIONS[section])) {
+                write(event(SECTIONS[section], row++));
+            } else {
+                section++;
+                row = 0;
+            }
+        }
+        if (!isPaused()) {
+            write(new Change.OpeningEnded(balances));
+        }
+    }
+
+    private int rows(Section of) {
+        return switch (of) {
+            case RESULTS -> Instrument.MAX_MATCHING_GROUP + 1;
+            case ASSETS -> state.assets.limit();
+            case LISTINGS -> state.venue.highestInstrument() + 1;
+            case REVOCATIONS -> state.revocations.keys().size();
+            case BALANCES -> state.holdings.count();
+        };
+    }
+
+    /** Null for a row that is not in use. */
+    private Change.@Nullable Event event(Section of, int at) {
+        return switch (of) {
+            case RESULTS -> {
+                long resultId = settledThrough.applyAsLong(at);
+                yield resultId == 0 ? null : new Change.SettledThrough(at, resultId);
+            }
+            case ASSETS -> {
+                Asset asset = state.assets.find(at);
+                yield asset == null ? null : new Change.AssetDefined(asset);
+            }
+            case LISTINGS -> state.venue.matchingGroup(at) == 0 ? null : state.venue.listing(at);
+            case REVOCATIONS -> ChangeWriter.revoked(state.revocations.keys().get(at));
+            case BALANCES -> balance(at + 1);
+        };
+    }
+
+    private Change.Event balance(int holding) {
+        Holdings holdings = state.holdings;
+        balances++;
+        return new Change.OpeningBalance(
+                state.accounts.getInt(holdings.slot(holding), Accounts.ID),
+                holdings.asset(holding),
+                holdings.available(holding) + holdings.frozen(holding));
+    }
+
+    private void write(Change.@Nullable Event event) {
+        if (event != null) {
+            changes.write(timeMs, 0, event);
+        }
+    }
+}
