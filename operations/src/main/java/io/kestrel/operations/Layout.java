@@ -62,7 +62,7 @@ public final class Layout {
     }
 
     public Layout instruments(int count) {
-        instruments = within("--instruments", count, 1, ClusterFile.MAX_INSTRUMENTS);
+        instruments = within("--instruments", count, 0, ClusterFile.MAX_INSTRUMENTS);
         return this;
     }
 
