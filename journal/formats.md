@@ -40,7 +40,7 @@ end. A time of zero means "from 0.1.0", and such a message is written as 0.1.0 w
 - A time is stored whole, in six bytes. A difference from the previous message would take one, but a message could then
   not be read alone, which `sync`, Kafka records and the results sent to each group all need.
 - A trade's ID costs a result nothing: the group is the stream's, the result ID is its position, and the generation is in
-  the high bits of its sequence. A first guess took the generation from the result ID, but a restore that keeps the bus
+  the high bits of its sequence. The result ID cannot give the generation, because a restore that keeps the bus
   goes on with consecutive IDs.
 
 ## Rules
