@@ -50,6 +50,8 @@ public final class Kestrel {
             FundsCommands.Balances.class,
             FundsCommands.Orders.class,
             // Listings
+            AssetCommands.Assets.class,
+            AssetCommands.AddAsset.class,
             ListingCommands.Instruments.class,
             ListingCommands.AddInstrument.class,
             BookCommand.class,
@@ -100,6 +102,11 @@ public final class Kestrel {
     private Kestrel() {}
 
     public static void main(String[] args) {
+        // Java puts this character in place of bytes that its locale cannot decode, so different texts would be alike.
+        if (String.join("", args).indexOf('\uFFFD') >= 0) {
+            System.err.println("kestrel: an argument is not valid text; give it in UTF-8, with LC_ALL=C.UTF-8");
+            System.exit(ExitCode.USAGE);
+        }
         Optional<StatusCommand> status = StatusCommand.ofUsualForm(args);
         System.exit(
                 status.isPresent()
