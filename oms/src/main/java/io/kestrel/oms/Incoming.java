@@ -22,6 +22,10 @@ final class Incoming extends FlatRequest {
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 
+    boolean cancelsEverywhere() {
+        return action() == CANCEL_ALL && instrument == 0;
+    }
+
     /** Reads an item of a batch, or returns false if it is no request or {@link #read} cannot. */
     boolean readItem(byte[] batch, int itemStart, int itemEnd) {
         int word = Varints.wordAt(batch, itemStart);

@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Submission;
@@ -45,7 +46,7 @@ final class Intake {
         return position < batch.length();
     }
 
-    /** Goes on until the batch ends, or its disconnects have taken a slice of time to find their orders. */
+    /** Goes on until the batch ends, or its disconnects and mass cancels have taken a slice of time to find their orders. */
     void resume() {
         long ordersBefore = orders.count();
         long workLimit = sessions.cancelWork() + SLICE_ORDERS;
@@ -94,6 +95,8 @@ final class Intake {
         if (submission.kind != Submission.Kind.REQUEST) {
             decide();
             sessions.onItem(submission);
+        } else if (submission.request.action == Action.AMEND && !venue.hasRules2()) {
+            venue.count(Venue.SKIPPED_ITEMS);
         } else if (submission.session != 0) {
             Incoming request = requests[count++];
             request.set(submission.request);
@@ -101,6 +104,10 @@ final class Intake {
             item = batch.reader(at + 1, end);
             request.session = item.varint();
             request.start = item.position();
+            if (request.cancelsEverywhere()) {
+                // Its work must count before the next item is read.
+                decide();
+            }
         }
         return end;
     }

@@ -1,8 +1,8 @@
 package io.kestrel.oms;
 
-/** The optional limits on an account's orders. Cancels are never limited. */
+/** The optional limits on an account's orders. For cancels see {@link IdleRequests}. */
 record Limits(Accounts accounts, Venue venue) {
-    private static final long SECOND_MS = 1_000;
+    static final long SECOND_MS = 1_000;
 
     int ordersPerSecond(int slot) {
         return limit(slot, Accounts.RATE_LIMIT, Venue.RATE_LIMIT);

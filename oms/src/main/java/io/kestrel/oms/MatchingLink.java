@@ -6,6 +6,8 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.Writer;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
@@ -17,20 +19,25 @@ final class MatchingLink {
     /** Beyond this many, asking every book is cheaper than reading an account's orders for their instruments. */
     private static final int FEW_ORDERS = 5_000;
 
+    static final int MAX_NAMED_ORDERS = 50_000;
+
     private final int omsGroup;
     private final OmsState state;
     private final Outboxes outboxes;
 
     private final @Nullable Outbox[] orders = new Outbox[Instrument.MAX_MATCHING_GROUP + 1];
-    private final Request cancelAll = new Request();
+    private final Request amend = new Request();
+    private final Request cancel = new Request();
+    /** How often that cancel has been sent. */
+    private int parts;
+
     private long cancelWork;
 
     MatchingLink(int omsGroup, OmsState state, Outboxes outboxes) {
         this.omsGroup = omsGroup;
         this.state = state;
         this.outboxes = outboxes;
-
-        cancelAll.action = Action.CANCEL_ALL;
+        amend.action = Action.AMEND;
     }
 
     /** Makes sure that there is an orders stream for each matching group that has an instrument. */
@@ -41,21 +48,49 @@ final class MatchingLink {
         }
     }
 
-    /** Sends a trader's request on in the bytes that it came in. Returns its place among all sent to the group. */
+    /** Sends a trader's request on, in the bytes that it came in unless it is an amend. Returns its place among all sent to the group. */
     long forward(int group, Incoming request, byte[] batch) {
         Outbox outbox = requireNonNull(orders[group]);
-        outbox.begin().bytes(batch, request.start, request.end - request.start);
+        if (request.action() == Incoming.AMEND) {
+            writeAmend(request, outbox.begin());
+        } else {
+            outbox.begin().bytes(batch, request.start, request.end - request.start);
+        }
         outbox.end();
         return state.sent.add(group, request.slot, request.number);
     }
 
-    private void sendCancelAll(int instrument) {
-        int group = state.venue.matchingGroup(instrument);
-        Outbox outbox = requireNonNull(orders[group]);
-        cancelAll.instrument = instrument;
-        cancelAll.write(outbox.begin());
-        outbox.end();
-        state.sent.add(group, Pool.NONE, 0);
+    @SuppressWarnings("EnumOrdinal") // As on the wire.
+    private void writeAmend(Incoming request, Writer out) {
+        amend.account = request.account;
+        amend.number = request.number;
+        amend.instrument = request.instrument;
+        amend.tif = request.tif() == TimeInForce.POST.ordinal() ? TimeInForce.POST : TimeInForce.GTC;
+        amend.price = request.price;
+        amend.quantity = request.quantity;
+        amend.target = request.target;
+        amend.totalBefore = request.totalBefore;
+        amend.write(out);
+    }
+
+    /** Whether an account has an order that no mass cancel of its own has yet been sent for. */
+    boolean hasOrdersToCancel(int slot) {
+        return state.orders.firstAfter(slot, state.accounts.extra(slot, Accounts.CANCELLED_THROUGH)) != Pool.NONE;
+    }
+
+    /**
+     * Sends a trader's mass cancel as one for each instrument. It passes over the orders that an earlier one has dealt
+     * with, so repeating it costs nothing. If that leaves none, it goes as it is to {@code anyGroup}, for its receipt.
+     */
+    void cancelEverywhere(Incoming request, int anyGroup) {
+        int slot = request.slot;
+        begin(Action.CANCEL_ALL, slot, request.number);
+        cancelAfter(slot, state.accounts.extra(slot, Accounts.CANCELLED_THROUGH));
+        if (parts == 0) {
+            send(anyGroup, 0);
+        }
+        state.accounts.setExtra(slot, Accounts.CANCELLED_THROUGH, request.number);
+        state.sent.expectParts(slot, request.number, parts);
     }
 
     /**
@@ -63,8 +98,42 @@ final class MatchingLink {
      * number 0, which no trader can use, and get no answer.
      */
     void cancelOrders(int slot) {
-        int open = state.accounts.getInt(slot, Accounts.OPEN_ORDERS);
-        cancelAll.account = state.accounts.getInt(slot, Accounts.ID);
+        begin(Action.CANCEL_ALL, slot, 0);
+        cancelAfter(slot, 0);
+    }
+
+    /** The same for its orders through a request. If there are too many to name one by one, the later ones go too. */
+    void cancelOrdersThrough(int slot, long request) {
+        OpenOrders open = state.orders;
+        if (open.firstAfter(slot, request) == Pool.NONE) {
+            cancelOrders(slot);
+            return;
+        }
+        begin(Action.CANCEL, slot, 0);
+        for (int order = open.firstAfter(slot, 0);
+                open.request(open.view(order)) <= request;
+                order = open.next(order)) {
+            if (parts == MAX_NAMED_ORDERS) {
+                cancelOrders(slot);
+                return;
+            }
+            cancelWork++;
+            cancel.target = open.request(open.view(order));
+            sendOn(OpenOrders.instrument(open.view(order)));
+        }
+    }
+
+    private void begin(Action action, int slot, long number) {
+        cancel.action = action;
+        cancel.account = state.accounts.getInt(slot, Accounts.ID);
+        cancel.number = number;
+        parts = 0;
+    }
+
+    private void cancelAfter(int slot, long request) {
+        long open = Math.min(
+                state.accounts.getInt(slot, Accounts.OPEN_ORDERS),
+                state.accounts.get(slot, Accounts.LAST_REQUEST) - request);
         if (open > Math.max(FEW_ORDERS, state.venue.instrumentCount())) {
             cancelWork += state.venue.highestInstrument();
             cancelOnEveryInstrument();
@@ -72,10 +141,10 @@ final class MatchingLink {
         }
         cancelWork += open;
         IntHashSet instruments = new IntHashSet();
-        for (int order = state.orders.firstAfter(slot, 0); order != Pool.NONE; order = state.orders.next(order)) {
+        for (int order = state.orders.firstAfter(slot, request); order != Pool.NONE; order = state.orders.next(order)) {
             int instrument = OpenOrders.instrument(state.orders.view(order));
             if (instruments.add(instrument)) {
-                sendCancelAll(instrument);
+                sendOn(instrument);
             }
         }
     }
@@ -83,12 +152,29 @@ final class MatchingLink {
     private void cancelOnEveryInstrument() {
         for (int instrument = 1; instrument <= state.venue.highestInstrument(); instrument++) {
             if (state.venue.matchingGroup(instrument) != 0) {
-                sendCancelAll(instrument);
+                sendOn(instrument);
             }
         }
     }
 
-    /** The orders and instruments that {@link #cancelOrders} has gone through. Only differences mean anything. */
+    private void sendOn(int instrument) {
+        send(state.venue.matchingGroup(instrument), instrument);
+    }
+
+    private void send(int group, int instrument) {
+        Outbox outbox = requireNonNull(orders[group]);
+        cancel.instrument = instrument;
+        cancel.write(outbox.begin());
+        outbox.end();
+        parts++;
+        if (cancel.number == 0) {
+            state.sent.add(group, Pool.NONE, 0);
+        } else {
+            state.sent.addPart(group, state.accounts.slot(cancel.account), cancel.number);
+        }
+    }
+
+    /** The orders and instruments that cancels have gone through. Only differences mean anything. */
     long cancelWork() {
         return cancelWork;
     }

@@ -117,17 +117,30 @@ final class Receipts {
         for (int at = 0; at < length; at++) {
             long account = state.accounts.view(SentRequests.slot(run, at));
             long answer = ResendWindows.accepted(group, firstSequence + at);
-            state.windows.correct(account, SentRequests.number(run, at), answer);
+            if (!SentRequests.isPart(run, at)) {
+                state.windows.correct(account, SentRequests.number(run, at), answer);
+            }
         }
     }
 
     private void report(long run, int length, int group, long firstSequence) {
         for (int at = 0; at < length; at++) {
             long number = SentRequests.number(run, at);
-            if (number != 0) {
+            if (SentRequests.isPart(run, at)) {
+                onPart(SentRequests.slot(run, at), number, group, firstSequence + at);
+            } else if (number != 0) {
                 reporter.accepted(
                         state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at, timeMs);
             }
+        }
+    }
+
+    /** A request that went out in parts is accepted with the last of them to be acknowledged. */
+    private void onPart(int slot, long number, int group, long sequence) {
+        if (state.sent.answerPart(slot, number)) {
+            long account = state.accounts.edit(slot);
+            state.windows.correct(account, number, ResendWindows.accepted(group, sequence));
+            reporter.accepted(account, number, group, sequence, timeMs);
         }
     }
 }

@@ -1,14 +1,20 @@
 package io.kestrel.oms;
 
+import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 import static io.kestrel.state.Fields.putLong;
 
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.state.Pool;
+import java.util.List;
 
 /** Decides on one trader's request: checks its number, refuses it or freezes its funds, and sends it to matching. */
 final class RequestDesk {
+    private static final int FIRST_RULES_ORDERS = 50_000_000;
+
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
@@ -17,6 +23,9 @@ final class RequestDesk {
     private final ResendWindows windows;
     private final SentRequests sent;
     private final Limits limits;
+    private final Capacities capacities;
+    private final IdleRequests idle;
+    private final AmendDesk amends;
     private final MatchingLink matching;
     private final Reporter reporter;
 
@@ -29,6 +38,9 @@ final class RequestDesk {
         windows = state.windows;
         sent = state.sent;
         limits = state.limits;
+        capacities = state.capacities;
+        idle = new IdleRequests(state);
+        amends = new AmendDesk(state, idle);
         this.matching = matching;
         this.reporter = reporter;
     }
@@ -52,15 +64,58 @@ final class RequestDesk {
         putLong(account, Accounts.LAST_REQUEST, request.number);
         int group = venue.matchingGroup(request.instrument);
         Outcome outcome = screen(request, group);
-        if (outcome == Outcome.ACCEPTED && request.entersOrder() != 0) {
-            outcome = enterOrder(account, request, timeMs);
+        if (outcome == Outcome.ACCEPTED) {
+            outcome = request.entersOrder() != 0
+                    ? enterOrder(account, request, timeMs)
+                    : changeOrders(account, request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
             long place = matching.forward(group, request, batch);
             windows.record(account, request, ResendWindows.foreseen(group, place));
+        } else if (request.cancelsEverywhere() && venue.hasRules2()) {
+            cancelEverywhere(account, request, timeMs);
         } else {
-            windows.record(account, request, ResendWindows.refused(outcome));
-            reporter.refused(account, request.number, outcome, timeMs);
+            refuse(account, request, outcome, timeMs);
+        }
+    }
+
+    private void refuse(long account, Incoming request, Outcome outcome, long timeMs) {
+        windows.record(account, request, ResendWindows.refused(outcome));
+        reporter.refused(account, request.number, outcome, timeMs);
+    }
+
+    private Outcome changeOrders(long account, Incoming request, int group, long timeMs) {
+        if (!venue.hasRules2()) {
+            return Outcome.ACCEPTED;
+        } else if (request.action() == Incoming.CANCEL) {
+            return idle.admitCancel(account, request, group, timeMs);
+        } else if (request.action() == Incoming.REDUCE) {
+            return amends.onReduce(request, group, timeMs);
+        } else if (request.action() == Incoming.AMEND) {
+            return amends.onAmend(request, group, timeMs);
+        }
+        return idle.admit(request, group, timeMs);
+    }
+
+    /** Only what stops the whole venue stops it, because an answer of "accepted" must leave no order behind. */
+    private void cancelEverywhere(long account, Incoming request, long timeMs) {
+        List<Integer> groups = venue.matchingGroups();
+        Outcome outcome = Outcome.ACCEPTED;
+        if (groups.isEmpty()) {
+            outcome = Outcome.UNKNOWN_INSTRUMENT;
+        } else if (venue.state(0) == TradingState.HALTED) {
+            outcome = Outcome.HALTED;
+        } else if (venue.pressure(0) == Pressure.FULL) {
+            outcome = Outcome.OVERLOADED;
+        } else if (!matching.hasOrdersToCancel(request.slot)) {
+            boolean full = venue.pressure(groups.get(0)) == Pressure.FULL;
+            outcome = full ? Outcome.OVERLOADED : idle.admit(request, groups.get(0), timeMs);
+        }
+        if (outcome == Outcome.ACCEPTED) {
+            matching.cancelEverywhere(request, groups.get(0));
+            windows.record(account, request, ResendWindows.PENDING);
+        } else {
+            refuse(account, request, outcome, timeMs);
         }
     }
 
@@ -82,7 +137,7 @@ final class RequestDesk {
             return Outcome.UNKNOWN_INSTRUMENT;
         }
         // What an action does not use is zero, and what it uses must be at least one.
-        if (request.price < request.entersOrder()) {
+        if (request.price < request.hasPrice()) {
             return Outcome.INVALID_PRICE;
         }
         if (request.quantity < request.hasQuantity()) {
@@ -94,16 +149,22 @@ final class RequestDesk {
     }
 
     private Outcome restriction(Incoming request, int group) {
-        TradingState state = venue.effectiveState(request.instrument);
-        Pressure pressure = venue.effectivePressure(group);
-        if (state == TradingState.HALTED) {
+        if (venue.effectiveState(request.instrument) == TradingState.HALTED) {
             return Outcome.HALTED;
         }
-        if (pressure == Pressure.FULL || sent.waiting(group) >= SentRequests.MAX_WAITING) {
+        boolean queued =
+                sent.waiting(group) >= SentRequests.MAX_WAITING && (request.hasPrice() != 0 || !venue.hasRules2());
+        if (venue.effectivePressure(group) == Pressure.FULL || queued) {
             return Outcome.OVERLOADED;
         }
-        boolean cancelOnly = state == TradingState.CANCEL_ONLY || pressure == Pressure.CANCEL_ONLY;
-        return request.entersOrder() != 0 && cancelOnly ? Outcome.CANCEL_ONLY : Outcome.ACCEPTED;
+        return request.entersOrder() != 0 && isCancelOnly(venue, request.instrument, group)
+                ? Outcome.CANCEL_ONLY
+                : Outcome.ACCEPTED;
+    }
+
+    static boolean isCancelOnly(Venue venue, int instrument, int group) {
+        return venue.effectiveState(instrument) == TradingState.CANCEL_ONLY
+                || venue.effectivePressure(group) == Pressure.CANCEL_ONLY;
     }
 
     private Outcome enterOrder(long account, Incoming request, long timeMs) {
@@ -119,8 +180,9 @@ final class RequestDesk {
         if (limited && limits.isTooFast(slot, timeMs)) {
             return Outcome.RATE_LIMITED;
         }
-        if (orders.count() >= 50_000_000) {
-            return Outcome.OVERLOADED;
+        Outcome room = findRoom(account, request);
+        if (room != Outcome.ACCEPTED) {
+            return room;
         }
         long amount = collateral.forLots(request.instrument, request.buys(), request.price, request.quantity);
         int holding = holdings.find(slot, request.frozenAsset, request.likelyFunds);
@@ -132,5 +194,22 @@ final class RequestDesk {
             limits.countOrder(slot, timeMs);
         }
         return Outcome.ACCEPTED;
+    }
+
+    /** An order's row stands for all that it may need in matching and in settlement, except for a lasting holding. */
+    private Outcome findRoom(long account, Incoming request) {
+        if (!venue.hasRules2()) {
+            return orders.count() < FIRST_RULES_ORDERS ? Outcome.ACCEPTED : Outcome.OVERLOADED;
+        }
+        int open = getInt(account, Accounts.OPEN_ORDERS);
+        if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count())) {
+            return open >= capacities.of(Capacity.OPEN_ORDERS) / 4 ? Outcome.TOO_MANY_ORDERS : Outcome.OVERLOADED;
+        }
+        // The first test reads nothing of the account's, which cannot hold more than all do.
+        boolean hasRoom = capacities.admits(Capacity.HOLDINGS, holdings.count(), holdings.count())
+                || holdings.find(request.slot, collateral.asset(request.instrument, 1 - request.buys())) != Pool.NONE
+                || capacities.admits(
+                        Capacity.HOLDINGS, accounts.extra(request.slot, Accounts.HOLDINGS), holdings.count());
+        return hasRoom ? Outcome.ACCEPTED : Outcome.OVERLOADED;
     }
 }

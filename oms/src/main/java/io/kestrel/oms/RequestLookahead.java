@@ -13,6 +13,7 @@ final class RequestLookahead {
     private final Holdings holdings;
     private final Collateral collateral;
     private final OrderPages pages;
+    private final OpenOrders orders;
     private final ResendWindows windows;
 
     private final Prefetcher lines = new Prefetcher(3 * Worklist.MESSAGES);
@@ -21,12 +22,15 @@ final class RequestLookahead {
     private final Worklist indexed = new Worklist();
 
     private final Worklist turning = new Worklist();
+    /** Reduces and amends, which read their targets. */
+    private final Worklist changing = new Worklist();
 
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
         collateral = new Collateral(state);
         pages = state.pages;
+        orders = state.orders;
         windows = state.windows;
     }
 
@@ -36,29 +40,35 @@ final class RequestLookahead {
 
         listAccounts(requests, count);
         listBuckets(requests);
+        listTargetsBuckets(requests);
         lines.fetch();
 
         listWindows(requests, count);
         findFunds(requests);
         listPagesAndFunds(requests);
+        listTargetsPages();
         lines.fetch();
 
         listPageTurns(requests);
+        listTargets(requests);
         lines.fetch();
     }
 
     private void sort(Incoming[] requests, int count) {
-        int orders = 0;
+        int entered = 0;
+        int changes = 0;
         int others = 0;
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
             lines.add(accounts.lineOfSlot(request.account));
-            entering.owners[orders] = indexed.owners[others] = at;
-            orders += request.entersOrder();
+            entering.owners[entered] = indexed.owners[others] = changing.owners[changes] = at;
+            entered += request.entersOrder();
+            changes += request.hasQuantity() - request.entersOrder();
             request.frozenAsset = collateral.asset(request.instrument, request.buys());
             others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
         }
-        entering.size = orders;
+        entering.size = entered;
+        changing.size = changes;
         indexed.size = others;
     }
 
@@ -76,6 +86,27 @@ final class RequestLookahead {
             indexed.keys[at] = Holdings.hash(request.slot, request.frozenAsset);
         }
         indexed.locate(holdings.index(), lines);
+    }
+
+    private void listTargetsBuckets(Incoming[] requests) {
+        for (int at = 0; at < changing.size; at++) {
+            Incoming request = requests[changing.owners[at]];
+            changing.keys[at] = OrderPages.hash(request.slot, request.target);
+        }
+        changing.locate(pages.index(), lines);
+    }
+
+    private void listTargetsPages() {
+        changing.resolve(pages.index());
+        for (int at = 0; at < changing.size; at++) {
+            lines.add(pages.lineOf(changing.keys[at]));
+        }
+    }
+
+    private void listTargets(Incoming[] requests) {
+        for (int at = 0; at < changing.size; at++) {
+            lines.add(orders.view(pages.order(changing.keys[at], requests[changing.owners[at]].target)));
+        }
     }
 
     private void listWindows(Incoming[] requests, int count) {

@@ -22,6 +22,7 @@ final class ResendWindows {
 
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final int WINDOW_WORDS = 2 * Report.RESEND_WINDOW;
+    private static final int MAX_WORDS = 1 << 30;
     private static final int GROUP_SHIFT = 56;
     /** A foreseen answer has its group a byte lower. */
     private static final int FORESEEN_SHIFT = 48;
@@ -62,6 +63,11 @@ final class ResendWindows {
 
     static Outcome outcome(long answer) {
         return group(answer) == 0 ? OUTCOMES[(int) answer] : Outcome.ACCEPTED;
+    }
+
+    /** Whether no further account can be given a window, because their array cannot grow. */
+    boolean isFull() {
+        return entries.length() > MAX_WORDS - WINDOW_WORDS;
     }
 
     /** Gives the account a window, unless it has one. */

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Table;
 
 /**
  * For each matching group, a queue of the requests written to its orders stream. A receipt says only "your next n have
@@ -18,13 +19,16 @@ import io.kestrel.state.Pool;
  */
 final class SentRequests {
     private static final int NONE = 0;
-    /** New requests for a matching group are refused while this many wait for its receipts. */
+    /** New orders for a matching group are refused while this many wait for its receipts. */
     static final int MAX_WAITING = 16 << 20;
     /** Orders that rest give no results to pass them, so older answered entries are dropped. */
     static final int MAX_ANSWERED = 1 << 18;
 
     // An entry.
     private static final int SLOT = 0;
+
+    /** Beside the slot: the entry is one of several for one request. */
+    private static final long IS_PART = 1L << Integer.SIZE;
 
     private static final int NUMBER = 1;
     private static final int SEQUENCE = 2;
@@ -50,6 +54,8 @@ final class SentRequests {
     private final Pool queues;
     private final LongArray entries;
     private final LongArray freeChunk;
+    /** By slot and number, how many parts of a request still wait. */
+    private final Table partsLeft;
 
     SentRequests(Memory memory) {
         queues = new Pool(memory, QUEUE_WORDS);
@@ -58,6 +64,7 @@ final class SentRequests {
         }
         freeChunk = memory.array(1);
         entries = memory.array(CHUNK_WORDS);
+        partsLeft = new Table(memory.since(OmsState.LAYOUT_OF_RULES_2), 1);
     }
 
     /** Gives a group its first chunk, unless it has one. */
@@ -72,6 +79,28 @@ final class SentRequests {
 
     /** Returns the request's place. */
     long add(int group, int slot, long number) {
+        return append(group, slot, number);
+    }
+
+    void addPart(int group, int slot, long number) {
+        append(group, slot | IS_PART, number);
+    }
+
+    void expectParts(int slot, long number, int parts) {
+        partsLeft.set(partsLeft.insert(slot, number), 0, parts);
+    }
+
+    /** Returns whether it was the request's last. */
+    boolean answerPart(int slot, long number) {
+        int row = partsLeft.find(slot, number);
+        boolean last = partsLeft.add(row, 0, -1) == 0;
+        if (last) {
+            partsLeft.remove(row);
+        }
+        return last;
+    }
+
+    private long append(int group, long slot, long number) {
         long queue = queues.edit(group);
         int entry = (int) getLong(queue, END);
         long record = entries.edit(entry, ENTRY_WORDS);
@@ -122,6 +151,10 @@ final class SentRequests {
 
     static int slot(long run, int at) {
         return (int) getLong(run, at * ENTRY_WORDS + SLOT);
+    }
+
+    static boolean isPart(long run, int at) {
+        return (getLong(run, at * ENTRY_WORDS + SLOT) & IS_PART) != 0;
     }
 
     /** Zero for a request that order management made itself. */

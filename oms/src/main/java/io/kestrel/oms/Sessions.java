@@ -2,15 +2,18 @@ package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
+import io.kestrel.state.Pool;
 
 /** Logins, which fence each other, and the ends of sessions. An account has at most one live session. */
 final class Sessions {
     /** About how many accounts and orders one entry of the log goes through for a dead gateway. */
     static final int EXPIRY_WORK = 50_000;
 
+    private final OmsState state;
     private final Accounts accounts;
     private final ResendWindows windows;
     private final Revocations revocations;
@@ -20,6 +23,7 @@ final class Sessions {
     private final Leases leases;
 
     Sessions(OmsState state, MatchingLink matching, Reporter reporter) {
+        this.state = state;
         accounts = state.accounts;
         windows = state.windows;
         revocations = state.revocations;
@@ -71,6 +75,16 @@ final class Sessions {
             return Outcome.REVOKED_KEY;
         }
         int slot = accounts.slot(login.account);
+        // A token names one connection, and only that connection's gateway may repeat its login.
+        if (state.venue.hasRules2()
+                && isLive(slot, login.token)
+                && (accounts.detail(slot, Accounts.GATEWAY) != login.gateway
+                        || accounts.detail(slot, Accounts.KEY_SERIAL) != login.keySerial)) {
+            return Outcome.FENCED;
+        }
+        if (!hasRoomFor(slot)) {
+            return Outcome.OVERLOADED;
+        }
         long logins = accounts.detail(slot, Accounts.LOGINS);
         if (logins == 0 || accounts.has(slot, Accounts.RESTORED) || isLive(slot, login.token)) {
             return Outcome.ACCEPTED;
@@ -85,6 +99,15 @@ final class Sessions {
         return (login.options & Submission.TAKE_OVER) != 0 && !stale ? Outcome.ACCEPTED : Outcome.FENCED;
     }
 
+    private boolean hasRoomFor(int slot) {
+        if (slot == Pool.NONE
+                && state.venue.hasRules2()
+                && accounts.lastSlot() >= state.capacities.of(Capacity.ACCOUNTS)) {
+            return false;
+        }
+        return accounts.getInt(slot, Accounts.WINDOW) != Pool.NONE || !windows.isFull();
+    }
+
     private void start(int slot, Submission login) {
         notebooks.onLogin(slot);
         long session = accounts.detail(slot, Accounts.LOGINS) + 1;
@@ -92,7 +115,12 @@ final class Sessions {
         if (!isSameClient(login.token, latest)) {
             accounts.setDetail(slot, Accounts.OUSTED_TOKEN, latest);
         }
-        boolean cancels = (login.options & Submission.CANCEL_ON_DISCONNECT) != 0;
+        boolean asks = (login.options & Submission.CANCEL_ON_DISCONNECT) != 0;
+        long inherited = asks ? 0 : protectedThrough(slot);
+        if (inherited != accounts.extra(slot, Accounts.PROTECTED_THROUGH)) {
+            accounts.setExtra(slot, Accounts.PROTECTED_THROUGH, inherited);
+        }
+        boolean cancels = asks || inherited != 0;
         accounts.set(slot, Accounts.SESSION, session);
         accounts.setDetail(slot, Accounts.LOGINS, session);
         accounts.setDetail(slot, Accounts.TOKEN, login.token);
@@ -105,6 +133,17 @@ final class Sessions {
         if (cancels) {
             leases.grant(login.gateway);
         }
+    }
+
+    /** The last request whose order must still be cancelled when the account is left without a session, or zero. */
+    private long protectedThrough(int slot) {
+        if (!accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT) || !state.venue.hasRules2()) {
+            return 0;
+        }
+        long inherited = accounts.extra(slot, Accounts.PROTECTED_THROUGH);
+        long through = inherited != 0 ? inherited : accounts.get(slot, Accounts.LAST_REQUEST);
+        int oldest = state.orders.firstAfter(slot, 0);
+        return oldest != Pool.NONE && state.orders.request(state.orders.view(oldest)) <= through ? through : 0;
     }
 
     private void onDisconnect(int account, long token) {
@@ -144,7 +183,12 @@ final class Sessions {
         accounts.set(slot, Accounts.SESSION, 0);
         if (accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT)) {
             accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, false);
-            matching.cancelOrders(slot);
+            long inherited = accounts.extra(slot, Accounts.PROTECTED_THROUGH);
+            if (inherited == 0) {
+                matching.cancelOrders(slot);
+            } else {
+                matching.cancelOrdersThrough(slot, inherited);
+            }
         }
     }
 

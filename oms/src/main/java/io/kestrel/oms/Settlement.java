@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
  * fill is settled by the group that holds it, and the taker's group emits the trade.
  *
- * <p>A result that contradicts this group's orders is counted and moves nothing. Stopping instead would stop every
+ * <p>A result that contradicts this group's orders is counted, which is an alarm, and moves no more than is frozen for its order. Stopping instead would stop every
  * replica for good, and an operator can cause one by placing an account in two groups.
  */
 final class Settlement {
@@ -22,6 +22,7 @@ final class Settlement {
     private final Holdings holdings;
     private final Collateral collateral;
     private final OpenOrders orders;
+    private final Amends amends;
     private final SentRequests sent;
     private final Receipts receipts;
     private final Reporter reporter;
@@ -38,6 +39,7 @@ final class Settlement {
         holdings = state.holdings;
         collateral = new Collateral(state);
         orders = state.orders;
+        amends = state.amends;
         sent = state.sent;
         this.receipts = receipts;
         this.reporter = reporter;
@@ -82,7 +84,7 @@ final class Settlement {
                 }
                 settle(++named, result, true, group, results.ids[at]);
             } else {
-                release(named, result, group);
+                onOtherResult(named, result, group);
             }
         }
     }
@@ -90,6 +92,9 @@ final class Settlement {
     private boolean settle(int named, FlatResult fill, boolean maker, int group, long resultId) {
         int slot = lookahead.slot(named);
         if (slot == Pool.NONE) {
+            if (lookahead.slot(maker ? named - 1 : named + 1) == Pool.NONE) {
+                countIfPlaced(maker ? fill.makerAccount : fill.account);
+            }
             return false;
         }
         int order = orders.find(slot, maker ? fill.makerRequest : fill.request, lookahead.likelyPage(named));
@@ -104,40 +109,87 @@ final class Settlement {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
-        long frozen = collateral.forLots(instrument, side, OpenOrders.price(record), fill.quantity);
-        holdings.unfreeze(OpenOrders.holding(record), frozen, frozen - paid);
+        long freed = collateral.freedBy(record, fill.quantity, fill.quantity);
+        holdings.unfreeze(OpenOrders.holding(record), freed, freed - paid);
         holdings.credit(holdings.open(slot, collateral.asset(instrument, 1 - side)), received);
         orders.countFill(order, fill.quantity, betterBy * fill.quantity);
         long account = accounts.edit(slot);
         reporter.filled(account, record, fill, maker, group, resultId);
+        amends.onTaken(slot, record, fill.quantity);
         orders.take(account, order, fill.quantity);
         return true;
     }
 
-    private void release(int named, FlatResult result, int group) {
+    private void onOtherResult(int named, FlatResult result, int group) {
         int slot = lookahead.slot(named);
         if (slot == Pool.NONE) {
+            countIfPlaced(result.account);
             return;
         }
-        long account = accounts.edit(slot);
         int order = orders.find(slot, result.request, lookahead.likelyPage(named));
         long record = orders.view(order);
-        long lots = result.quantity;
         if (result.kind == FlatResult.MISSED) {
-            reporter.missed(account, result);
-            // Only a replace has an order of its own, which never reached the book.
-            lots = OpenOrders.open(record);
+            onMissed(slot, order, result);
+        } else if (result.kind == FlatResult.AMENDED) {
+            onAmended(slot, order, result);
         } else if (covers(record, result)) {
-            reporter.released(account, record, result, sent.advanceTo(group, result.sequence));
+            boolean closes = result.quantity == OpenOrders.open(record);
+            if (closes != (result.kind == FlatResult.CANCELLED) && venue.hasRules2()) {
+                venue.count(Venue.STRAY_RESULTS);
+            }
+            reporter.released(accounts.edit(slot), record, result, sent.advanceTo(group, result.sequence));
+            release(slot, order, result.quantity);
+            if (!closes) {
+                amends.onReduced(order);
+            }
         } else {
+            venue.count(Venue.STRAY_RESULTS);
+        }
+    }
+
+    private void onMissed(int slot, int order, FlatResult result) {
+        // Request 0 is a cancel that this group made itself.
+        if (result.request != 0) {
+            reporter.missed(accounts.edit(slot), result);
+        }
+        // Only a replace has an order of its own, which never reached the book.
+        if (order != Pool.NONE) {
+            release(slot, order, OpenOrders.open(orders.view(order)));
+        }
+    }
+
+    private void onAmended(int slot, int order, FlatResult result) {
+        long record = orders.view(order);
+        int amend = amends.oldest(record);
+        if (amend == Pool.NONE
+                || result.instrument != OpenOrders.instrument(record)
+                || result.price != amends.price(amend)
+                || result.open < 1
+                || result.open > amends.total(amend) - orders.filled(record)) {
             venue.count(Venue.STRAY_RESULTS);
             return;
         }
-        if (lots > 0) {
-            long amount = collateral.forLots(
-                    OpenOrders.instrument(record), OpenOrders.side(record), OpenOrders.price(record), lots);
-            holdings.unfreeze(OpenOrders.holding(record), amount, amount);
-            orders.take(account, order, lots);
+        long cause = amends.request(amend);
+        long held = collateral.heldBy(record);
+        amends.remove(slot, record, amend);
+        orders.amend(order, result.price, result.open);
+        long freed = held - collateral.heldBy(record);
+        holdings.unfreeze(OpenOrders.holding(record), freed, freed);
+        reporter.amended(accounts.edit(slot), record, result, cause);
+    }
+
+    private void release(int slot, int order, long lots) {
+        long record = orders.view(order);
+        long freed = collateral.freedBy(record, lots, 0);
+        holdings.unfreeze(OpenOrders.holding(record), freed, freed);
+        amends.onTaken(slot, record, lots);
+        orders.take(accounts.edit(slot), order, lots);
+    }
+
+    /** A result is for an account that this group has never used. That is in order only if it is another group's. */
+    private void countIfPlaced(int account) {
+        if (venue.hasRules2() && accounts.isPlaced(account)) {
+            venue.count(Venue.STRAY_RESULTS);
         }
     }
 

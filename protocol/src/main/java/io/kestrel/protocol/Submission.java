@@ -7,13 +7,16 @@ package io.kestrel.protocol;
  */
 @SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
 public final class Submission {
-    /** A gateway with cancel-on-disconnect sessions sends a {@link #lease} at least this often. */
+    /** A gateway with sessions sends a {@link #lease} at least this often. */
     public static final long LEASE_RENEWAL_MS = 500;
     /** A gateway that has been silent for this much log time is taken for dead. */
     public static final long LEASE_MS = 5_000;
 
     public static final int ATTEMPT_BITS = 24;
-    /** The account's orders are cancelled if the session ends other than by a later login. */
+    /**
+     * The account's orders are cancelled if the session ends other than by a later login. If that login does not ask for
+     * this, the orders that it finds are cancelled when its session ends.
+     */
     public static final int CANCEL_ON_DISCONNECT = 1;
     /** The login may fence another client. */
     public static final int TAKE_OVER = 2;

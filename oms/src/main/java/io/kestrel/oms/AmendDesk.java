@@ -1,0 +1,91 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.state.Pool;
+
+/** Decides on reduces and amends, and keeps what matching needs to tell how much of an amended order has filled. */
+@SuppressWarnings("EnumOrdinal") // As on the wire.
+final class AmendDesk {
+    private static final int GTC = TimeInForce.GTC.ordinal();
+    private static final int POST = TimeInForce.POST.ordinal();
+
+    private final OmsState state;
+    private final OpenOrders orders;
+    private final Amends amends;
+    private final Collateral collateral;
+    private final IdleRequests idle;
+
+    AmendDesk(OmsState state, IdleRequests idle) {
+        this.state = state;
+        orders = state.orders;
+        amends = state.amends;
+        collateral = new Collateral(state);
+        this.idle = idle;
+    }
+
+    Outcome onReduce(Incoming request, int group, long timeMs) {
+        Outcome outcome = idle.admit(request, group, timeMs);
+        int order = orders.targetOf(request);
+        if (outcome == Outcome.ACCEPTED && order != Pool.NONE) {
+            amends.setTotalAfterAll(order, Math.max(0, amends.totalAfterAll(orders.view(order)) - request.quantity));
+        }
+        return outcome;
+    }
+
+    /** Sets the request's total before, whatever the trader has put there. */
+    Outcome onAmend(Incoming request, int group, long timeMs) {
+        if (request.tif() != GTC && request.tif() != POST) {
+            return Outcome.INVALID_TIF;
+        }
+        int order = orders.targetOf(request);
+        long record = orders.view(order);
+        boolean mayBeOpen = amends.totalAfterAll(record) > orders.filled(record);
+        request.totalBefore = mayBeOpen ? amends.totalAfterAll(record) : 0;
+        boolean onlyLowers = request.quantity <= request.totalBefore && request.price == amends.priceAfterAll(record);
+        Outcome outcome = onlyLowers ? Outcome.ACCEPTED : asNewOrder(request, group, timeMs);
+        boolean counts = mayBeOpen && !onlyLowers;
+        if (outcome == Outcome.ACCEPTED && !counts) {
+            outcome = idle.admit(request, group, timeMs);
+        }
+        if (outcome == Outcome.ACCEPTED && mayBeOpen) {
+            outcome = addVersion(order, request);
+        }
+        if (outcome == Outcome.ACCEPTED && counts) {
+            state.limits.countOrder(request.slot, timeMs);
+        }
+        return outcome;
+    }
+
+    private Outcome asNewOrder(Incoming request, int group, long timeMs) {
+        if (RequestDesk.isCancelOnly(state.venue, request.instrument, group)) {
+            return Outcome.CANCEL_ONLY;
+        }
+        if (state.accounts.has(request.slot, Accounts.STOPPED)) {
+            return Outcome.ACCOUNT_STOPPED;
+        }
+        return state.limits.isTooFast(request.slot, timeMs) ? Outcome.RATE_LIMITED : Outcome.ACCEPTED;
+    }
+
+    private Outcome addVersion(int order, Incoming request) {
+        long record = orders.view(order);
+        if (amends.countFor(record) >= Amends.MAX_FOR_ORDER) {
+            return Outcome.RATE_LIMITED;
+        }
+        long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);
+        if (!state.capacities.admits(Capacity.PENDING_AMENDS, held, amends.count())) {
+            return Outcome.OVERLOADED;
+        }
+        long frozen = collateral.heldBy(record);
+        int amend = amends.add(order, request);
+        long needed = collateral.heldBy(record);
+        if (needed < 0 || !state.holdings.freeze(OpenOrders.holding(record), needed - frozen)) {
+            amends.remove(request.slot, record, amend);
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        amends.setTotalAfterAll(order, request.quantity);
+        state.holdings.raiseVersion();
+        return Outcome.ACCEPTED;
+    }
+}
