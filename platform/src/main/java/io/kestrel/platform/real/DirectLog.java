@@ -10,22 +10,26 @@ import java.nio.file.StandardOpenOption;
 
 /** A log file written past the page cache, which makes each sync about a third shorter when nodes share a disk. */
 final class DirectLog implements Disk.LogFile {
-    private static final int BLOCK_BYTES = 4096;
+    static final int LEAST_BLOCK_BYTES = 4096;
     private static final int STAGE_BYTES = 512 << 10;
-    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
-    /** Direct writes need aligned memory that nothing changes meanwhile. */
-    private static final ThreadLocal<ByteBuffer> STAGE = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(STAGE_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+    /** Direct writes need aligned memory that nothing changes meanwhile. It fits the largest block that the thread has met. */
+    private static final ThreadLocal<ByteBuffer> STAGE = ThreadLocal.withInitial(() -> stageFor(LEAST_BLOCK_BYTES));
 
     private final FileChannel channel;
+    private final int blockBytes;
+    private final byte[] zeros;
 
     /** The bytes of the last block, which the next append writes again. */
-    private final ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES).limit(0);
+    private final ByteBuffer tail;
 
     private long blockStart;
 
-    DirectLog(Path path) throws IOException {
+    /** {@code blockBytes} is a power of two. */
+    DirectLog(Path path, int blockBytes) throws IOException {
+        this.blockBytes = blockBytes;
+        zeros = new byte[blockBytes];
+        tail = ByteBuffer.allocate(blockBytes).limit(0);
         channel = FileChannel.open(
                 path,
                 StandardOpenOption.CREATE,
@@ -36,15 +40,18 @@ final class DirectLog implements Disk.LogFile {
 
     @Override
     public void append(ByteBuffer bytes) throws IOException {
+        if (STAGE.get().capacity() < blockBytes || STAGE.get().alignmentOffset(0, blockBytes) != 0) {
+            STAGE.set(stageFor(blockBytes));
+        }
         ByteBuffer stage = STAGE.get();
         while (bytes.hasRemaining()) {
             stage.clear().put(tail);
-            int count = Math.min(bytes.remaining(), STAGE_BYTES - stage.position());
+            int count = Math.min(bytes.remaining(), (stage.capacity() & -blockBytes) - stage.position());
             stage.put(bytes.slice(bytes.position(), count));
             bytes.position(bytes.position() + count);
-            int whole = stage.position() & -BLOCK_BYTES;
+            int whole = stage.position() & -blockBytes;
             tail.clear().put(stage.slice(whole, stage.position() - whole)).flip();
-            stage.put(ZEROS, 0, -stage.position() & (BLOCK_BYTES - 1)).flip();
+            stage.put(zeros, 0, -stage.position() & (blockBytes - 1)).flip();
             while (stage.hasRemaining()) {
                 channel.write(stage, blockStart + stage.position());
             }
@@ -55,5 +62,10 @@ final class DirectLog implements Disk.LogFile {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private static ByteBuffer stageFor(int blockBytes) {
+        return ByteBuffer.allocateDirect(Math.max(STAGE_BYTES, blockBytes) + blockBytes)
+                .alignedSlice(blockBytes);
     }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.platform.real;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -32,31 +32,49 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path path;
     private final FileChannel lock;
+    private final int blockBytes;
     private final Reclaimer reclaimer = new Reclaimer();
 
-    private FileDisk(Path path, FileChannel lock) {
+    private FileDisk(Path path, FileChannel lock, int blockBytes) {
         this.path = path;
+        this.blockBytes = blockBytes;
         this.lock = lock;
     }
 
-    /** Opens a data folder, creating it if it is missing, and keeps other processes out of it until it is closed. */
+    /** Opens a data folder, creating it if it is missing, and keeps other users out of it, and other processes until it is closed. */
     public static FileDisk lock(Path folder) throws IOException {
         Path path = folder.toAbsolutePath();
         createDurably(path);
-        FileChannel lock = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+        PrivateFiles.folder(path);
+        FileChannel lock = FileChannel.open(PrivateFiles.file(path.resolve(LOCK_FILE)), WRITE);
         try {
             for (long startNs = System.nanoTime(); lock.tryLock() == null; LockSupport.parkNanos(LOCK_RETRY_NS)) {
                 if (System.nanoTime() - startNs > LOCK_WAIT_NS) {
                     throw new IOException("the data folder " + path + " is in use by another process");
                 }
             }
-            return new FileDisk(path, lock);
+            return new FileDisk(path, lock, blockBytesOf(path));
         } catch (IOException e) {
             lock.close();
             throw e;
         } catch (OverlappingFileLockException e) {
             lock.close();
             throw new IOException("the data folder " + path + " is already in use by this process", e);
+        }
+    }
+
+    /** Throws unless a log can be written in this folder, which must exist. */
+    public static void requireDirectIo(Path folder) throws IOException {
+        Path probe = Files.createTempFile(folder, ".probe", "");
+        try {
+            new DirectLog(probe, blockBytesOf(folder)).close();
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            throw new IllegalArgumentException(
+                    folder + " is on " + Files.getFileStore(folder).type()
+                            + ", which does not allow the direct I/O that a log needs; use ext4 or XFS",
+                    e);
+        } finally {
+            Files.delete(probe);
         }
     }
 
@@ -68,7 +86,7 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public Disk folder(String name) throws IOException {
         createDurably(resolve(name));
-        return new FileDisk(resolve(name), lock);
+        return new FileDisk(PrivateFiles.folder(resolve(name)), lock, blockBytes);
     }
 
     @Override
@@ -84,12 +102,12 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File create(String name) throws IOException {
-        return new OpenFile(reclaimer.open(resolve(name), CREATE, READ, WRITE));
+        return new OpenFile(reclaimer.open(PrivateFiles.file(resolve(name)), READ, WRITE));
     }
 
     @Override
     public LogFile createLog(String name) throws IOException {
-        return new DirectLog(resolve(name));
+        return new DirectLog(PrivateFiles.file(resolve(name)), blockBytes);
     }
 
     @Override
@@ -136,6 +154,12 @@ public final class FileDisk implements Disk, Closeable {
             throw new IllegalArgumentException("'" + name + "' is not the name of a file in " + path);
         }
         return path.resolve(name);
+    }
+
+    /** The JDK refuses a direct write that is not of whole blocks of the file system. */
+    private static int blockBytesOf(Path folder) throws IOException {
+        return Math.toIntExact(
+                Math.max(DirectLog.LEAST_BLOCK_BYTES, Files.getFileStore(folder).getBlockSize()));
     }
 
     private static void createDurably(Path folder) throws IOException {

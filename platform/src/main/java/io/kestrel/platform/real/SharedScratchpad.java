@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Scratchpad;
 import java.io.IOException;
@@ -13,26 +14,92 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.StandardCopyOption;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A {@link Scratchpad} in a mapped file under /dev/shm, which a reboot empties. */
 public final class SharedScratchpad implements Scratchpad {
     private static final Path FOLDER = Path.of("/dev/shm");
+    private static final long LOOK_EVERY_NS = 200_000_000;
 
-    private final UnsafeBuffer memory;
+    private final Path path;
+    private UnsafeBuffer memory;
 
-    private SharedScratchpad(UnsafeBuffer memory) {
-        this.memory = memory;
+    /** Tells the mapped file from another of its name. */
+    private Object fileKey;
+
+    private SharedScratchpad(Path path) throws IOException {
+        this.path = path;
+        memory = map(path);
+        fileKey = keyOf(path);
     }
 
     /** Opens a node's scratchpad, which starts as zeros. Lock the node's data folder first. */
     public static SharedScratchpad open(String clusterId, String nodeName) throws IOException {
-        Path path = path(clusterId, nodeName);
-        var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-        try (FileChannel file = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), ownerOnly)) {
+        return new SharedScratchpad(path(clusterId, nodeName));
+    }
+
+    /** From now on puts the file back whenever it is deleted, as logind does to a user's files at logout. */
+    public void keep(Consumer<String> log) {
+        Thread keeper = new Thread(
+                () -> {
+                    String last = "";
+                    while (true) {
+                        LockSupport.parkNanos(LOOK_EVERY_NS);
+                        String event = look();
+                        if (!event.isEmpty() && !event.equals(last)) {
+                            log.accept(event);
+                        }
+                        last = event;
+                    }
+                },
+                "witness-keeper");
+        keeper.setDaemon(true);
+        keeper.start();
+    }
+
+    /** Returns what it has found and done, or nothing if the file is in place. */
+    String look() {
+        try {
+            if (Files.exists(path, NOFOLLOW_LINKS) && keyOf(path).equals(fileKey)) {
+                return "";
+            }
+            replace();
+            return "the witness " + path + " was deleted, and is written again; see RemoveIPC in logind.conf";
+        } catch (IOException e) {
+            return "the witness " + path + " was deleted, and cannot be written again (" + e
+                    + "), so a restart will need a readmission";
+        }
+    }
+
+    /** The name never shows an outdated promise: no write comes between the copy and the change of memory. */
+    private void replace() throws IOException {
+        Path draft = Files.createTempFile(FOLDER, path.getFileName() + ".", "");
+        try {
+            UnsafeBuffer fresh = map(draft);
+            Object freshKey = keyOf(draft);
+            synchronized (this) {
+                fresh.putBytes(0, memory, 0, CAPACITY);
+                memory = fresh;
+            }
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            fileKey = freshKey;
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private static Object keyOf(Path file) throws IOException {
+        return requireNonNull(Files.getAttribute(file, "fileKey", NOFOLLOW_LINKS));
+    }
+
+    private static UnsafeBuffer map(Path path) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), PrivateFiles.NEW_FILE)) {
             // Anyone may create files here, and a planted witness could vouch for an old disk.
             if (!Files.getOwner(path).equals(Files.getOwner(Path.of("/proc/self")))) {
                 throw new IOException(path + " belongs to another user");
@@ -41,7 +108,7 @@ public final class SharedScratchpad implements Scratchpad {
             if (file.size() < CAPACITY) {
                 file.write(ByteBuffer.allocate(CAPACITY), 0);
             }
-            return new SharedScratchpad(new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, CAPACITY)));
+            return new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, CAPACITY));
         }
     }
 
@@ -56,12 +123,12 @@ public final class SharedScratchpad implements Scratchpad {
     }
 
     @Override
-    public byte[] read() {
+    public synchronized byte[] read() {
         return Handshake.bytesOf(memory);
     }
 
     @Override
-    public void write(int offset, DirectBuffer bytes) {
+    public synchronized void write(int offset, DirectBuffer bytes) {
         memory.putBytes(offset, bytes, 0, bytes.capacity());
     }
 }

@@ -10,6 +10,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.time.Instant;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Which links are encrypted, and with what certificates. Only loopback may go without. All files are PEM. */
 public final class Tls {
     /** No certificates, and so no links but those on loopback. */
-    public static final Tls NONE = new Tls(null, null, false);
+    public static final Tls NONE = new Tls(null, null, null, false);
 
     private static final String PROTOCOL = "TLSv1.3";
 
     private final @Nullable SslContext client;
     private final @Nullable SslContext server;
+    private final @Nullable NodeTrust trust;
     private final boolean onLoopback;
 
     /** A link needs TLS, but there is no certificate for it. */
@@ -32,7 +36,9 @@ public final class Tls {
         }
     }
 
-    private Tls(@Nullable SslContext client, @Nullable SslContext server, boolean onLoopback) {
+    private Tls(
+            @Nullable SslContext client, @Nullable SslContext server, @Nullable NodeTrust trust, boolean onLoopback) {
+        this.trust = trust;
         this.client = client;
         this.server = server;
         this.onLoopback = onLoopback;
@@ -40,23 +46,31 @@ public final class Tls {
 
     /** For a client, which trusts only the cluster's authority. */
     public static Tls trusting(Path authority) {
-        return new Tls(build(SslContextBuilder.forClient(), authority), null, false);
+        return new Tls(build(SslContextBuilder.forClient().trustManager(authority.toFile())), null, null, false);
     }
 
     /** For one of the cluster's processes, which shows its certificate both when it accepts and when it connects. */
     public static Tls node(Path authority, Path certificate, Path privateKey) {
+        NodeTrust trust = new NodeTrust(authority, certificate);
         return new Tls(
-                build(SslContextBuilder.forClient().keyManager(certificate.toFile(), privateKey.toFile()), authority),
-                build(
-                        SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
-                                .clientAuth(ClientAuth.OPTIONAL),
-                        authority),
+                build(SslContextBuilder.forClient()
+                        .keyManager(certificate.toFile(), privateKey.toFile())
+                        .trustManager(trust)),
+                build(SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+                        .clientAuth(ClientAuth.OPTIONAL)
+                        .trustManager(trust)),
+                trust,
                 false);
     }
 
     /** The same, but required on loopback too. */
     public Tls forced() {
-        return new Tls(client, server, true);
+        return new Tls(client, server, trust, true);
+    }
+
+    /** Why a node's own certificate is not valid by its clock; empty if it is, or if there is none. */
+    public String doubt() {
+        return trust == null ? "" : trust.doubt();
     }
 
     /** What a listener of another protocol must use on this address, or null if it may go without. */
@@ -105,15 +119,18 @@ public final class Tls {
         if (failure instanceof NotSslRecordException) {
             return "the other end does not use TLS";
         }
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateExpiredException || cause instanceof CertificateNotYetValidException) {
+                return "TLS: the certificate is not valid by this machine's clock, which shows " + Instant.now() + " ("
+                        + cause.getMessage() + ")";
+            }
+        }
         return failure instanceof SSLException ? "TLS: " + TcpLink.describe(failure) : null;
     }
 
-    private static SslContext build(SslContextBuilder builder, Path authority) {
+    private static SslContext build(SslContextBuilder builder) {
         try {
-            return builder.trustManager(authority.toFile())
-                    .sslProvider(SslProvider.OPENSSL)
-                    .protocols(PROTOCOL)
-                    .build();
+            return builder.sslProvider(SslProvider.OPENSSL).protocols(PROTOCOL).build();
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot set up TLS: " + TcpLink.describe(e), e);
         }

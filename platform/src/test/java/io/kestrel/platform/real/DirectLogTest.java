@@ -9,20 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectLogTest {
-    @Test
-    void appendsOfAnySizeReadBackInOrderOverOldContents(@TempDir Path folder) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {4 << 10, 16 << 10, 128 << 10, 1 << 20})
+    void appendsOfAnySizeReadBackInOrderOverOldContents(int blockBytes, @TempDir Path folder) throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         byte[] bytes = new byte[3 << 20];
         random.nextBytes(bytes);
         Files.write(folder.resolve("log"), Arrays.copyOfRange(bytes, 1, 1 << 20));
 
         int written = 0;
-        try (FileDisk disk = FileDisk.lock(folder);
-                Disk.LogFile log = disk.createLog("log")) {
+        try (Disk.LogFile log = new DirectLog(folder.resolve("log"), blockBytes)) {
             for (int size : new int[] {1, 4094, 1, 4096, 5, 0, 1_500_000, 8191, 512 << 10, 77}) {
                 log.append(ByteBuffer.wrap(bytes, written, size));
                 written += size;
@@ -30,9 +31,10 @@ class DirectLogTest {
         }
 
         byte[] found = Files.readAllBytes(folder.resolve("log"));
+        assertThat(found.length % blockBytes).isZero();
         assertThat(Arrays.mismatch(found, 0, written, bytes, 0, written)).isEqualTo(-1);
         assertThat(Arrays.copyOfRange(found, written, found.length))
-                .hasSizeLessThan(4096)
+                .hasSizeLessThan(blockBytes)
                 .containsOnly(0);
     }
 }

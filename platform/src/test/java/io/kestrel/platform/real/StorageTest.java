@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +53,50 @@ class StorageTest {
             assertThatThrownBy(() -> FileDisk.lock(folder)).hasMessageContaining(first + " is already in use");
         }
         FileDisk.lock(folder).close();
+    }
+
+    @Test
+    void oldAndNewFilesAreClosedToOtherUsers() throws IOException {
+        Path old = Files.writeString(
+                Files.createDirectory(folder.resolve("streams")).resolve("old"), "");
+        for (Path open : List.of(folder, folder.resolve("streams"), old)) {
+            Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            disk.folder("streams").create("new").close();
+            disk.createLog("log-0").close();
+        }
+        try (Stream<Path> all = Files.walk(folder)) {
+            for (Path each : all.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(each)))
+                        .as(each.toString())
+                        .endsWith("------");
+            }
+        }
+    }
+
+    @Test
+    void aFolderThatAllUsersShareIsNotTakenFromThem() throws IOException {
+        Files.setAttribute(folder, "unix:mode", Integer.parseInt("1777", 8));
+        assertThatThrownBy(() -> FileDisk.lock(folder)).hasMessageContaining("is shared by the host's users");
+        assertThat(Files.getPosixFilePermissions(folder)).hasSize(9);
+    }
+
+    @Test
+    void aScratchpadThatIsDeletedWhileInUseIsPutBackAndStaysCurrent() throws IOException {
+        String cluster = UUID.randomUUID().toString();
+        try {
+            SharedScratchpad pad = SharedScratchpad.open(cluster, "a");
+            assertThat(pad.look()).isEmpty();
+            SharedScratchpad.delete(cluster, "a");
+            pad.write(0, new UnsafeBuffer(new byte[] {7}));
+            assertThat(pad.look()).contains("is written again");
+            pad.write(1, new UnsafeBuffer(new byte[] {8}));
+            assertThat(SharedScratchpad.open(cluster, "a").read()).startsWith(7, 8, 0);
+            assertThat(pad.look()).isEmpty();
+        } finally {
+            SharedScratchpad.delete(cluster, "a");
+        }
     }
 
     @Test
