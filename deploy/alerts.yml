@@ -2,6 +2,10 @@
 groups:
   - name: kestrel
     rules:
+      # A group whose members are all down has no series, so this one remembers it for as long as the job is scraped.
+      - record: group:kestrel_known:max
+        expr: max by (job, group) (kestrel_healthy * 0 + 1 or last_over_time(group:kestrel_known:max[1d])) and on (job) up
+
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0
         for: 1m
@@ -27,12 +31,28 @@ groups:
           runbook: 'Its `NOTE` in `kestrel status` says what it waits for. A node that is copying from its peers needs only time.'
 
       - alert: KestrelNoLeader
-        expr: sum by (job, group) (kestrel_role{role="leader"}) == 0
+        expr: group:kestrel_known:max{group=~"(oms|matching|bus)-.*"} unless on (job, group) kestrel_role{role="leader"} == 1
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.group }} has no leader'
           runbook: 'Start the members that are down. After reboots all must be present; if one is gone for good, use `kestrel force-admission`.'
+
+      - alert: KestrelNoneServing
+        expr: group:kestrel_known:max{group=~"gateway|ledger"} unless on (job, group) kestrel_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: 'No {{ $labels.group }} is serving'
+          runbook: 'Start those that are down, and read the `NOTE` of the others in `kestrel status`.'
+
+      - alert: KestrelNothingAnswers
+        expr: max by (job) (up{job="kestrel"}) == 0 or absent(up{job="kestrel"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'No node answers scrapes'
+          runbook: 'Run `kestrel status`. If the nodes run, no other alert can fire: check the targets, key and certificate of the scrape.'
 
       - alert: KestrelNoSpareReplica
         expr: sum by (job, group) (kestrel_ready) == max by (job, group) (floor(kestrel_members / 2) + 1) and max by (job, group) (kestrel_members) > 2
