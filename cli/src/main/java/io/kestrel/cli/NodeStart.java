@@ -12,6 +12,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.metrics.Metric;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,12 +21,20 @@ import java.util.function.Function;
 /** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, and its probes. */
 record NodeStart(Cluster cluster, NodeConfig node, EventLoop loop, Key key, FileWatch watch, Probes probes) {
     static NodeStart of(Cluster cluster, NodeConfig node) throws IOException {
-        EventLoop loop = EventLoop.server(
-                node.name(), cluster.secrets().keys(), cluster.secrets().nodeTls(node));
+        Tls tls = cluster.secrets().nodeTls(node);
+        EventLoop loop = EventLoop.server(node.name(), cluster.secrets().keys(), tls);
         loop.log("starts on " + node.address() + " as pid "
                 + ProcessHandle.current().pid());
+        if (!tls.doubt().isEmpty()) {
+            loop.log("ALARM: " + tls.doubt());
+        }
+        Probes probes = new Probes()
+                .add(
+                        loop,
+                        readings -> readings.add(
+                                Metric.ALARM, "certificate_dates", !tls.doubt().isEmpty()));
         Key key = cluster.key(new Identity(Scope.NODE, node.name(), 1));
-        return new NodeStart(cluster, node, loop, key, new FileWatch(cluster, loop::log), new Probes());
+        return new NodeStart(cluster, node, loop, key, new FileWatch(cluster, loop::log), probes);
     }
 
     ClusterConfig config() {

@@ -14,7 +14,10 @@ final class StopCommand extends ClusterCommand {
 
     @Override
     void run(Cluster cluster) throws IOException {
-        NodeProcess process = cluster.process(name);
+        NodeProcess process = NodeProcess.everStarted(cluster.file(), cluster.config()).stream()
+                .filter(started -> started.node().name().equals(name))
+                .findFirst()
+                .orElseGet(() -> cluster.process(name));
         String state = process.isRunning() ? " stopped" : " is not running on this machine";
         NodeProcess.stop(List.of(process));
         System.out.println(name + state);

@@ -29,7 +29,10 @@ public final class Creation {
     /** The file comes last, so that an interrupted creation is never taken for a cluster. */
     static void local(Path file, Layout layout) throws IOException {
         ClusterConfig config = layout.toConfig(homeOf(file));
-        config.nodes().forEach(Ports::requireFree);
+        for (NodeConfig node : config.nodes()) {
+            Ports.requireFree(node);
+            DataDisks.requireFit(file, node);
+        }
         createSecrets(file, config);
         for (NodeConfig node : config.nodes()) {
             if (node.isReplica()) {
@@ -47,6 +50,7 @@ public final class Creation {
         ClusterStatus status = cluster.status();
         for (NodeConfig node : nodes) {
             requireBlank(node);
+            DataDisks.requireFit(cluster.file(), node);
             if (status.group(node.group()).stream()
                     .map(ClusterStatus.NodeState::replica)
                     .anyMatch(peer -> peer != null && peer.commitIndex() > 0)) {

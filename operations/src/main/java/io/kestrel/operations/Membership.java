@@ -155,8 +155,7 @@ public final class Membership {
                 committed(group).stream()
                         .filter(member -> !member.equals(leaver))
                         .toList());
-        NodeConfig unlisted = new NodeConfig(leaver.name(), group, leaver.address(), cluster.file());
-        NodeProcess.stop(List.of(new NodeProcess(cluster.file(), cluster.config(), unlisted)));
+        NodeProcess.stop(List.of(NodeProcess.forStopping(cluster.file(), cluster.config(), leaver.name())));
     }
 
     private List<Member> committed(String group) throws IOException {

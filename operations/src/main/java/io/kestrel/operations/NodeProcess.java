@@ -1,8 +1,12 @@
 package io.kestrel.operations;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.real.PrivateFiles;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -25,6 +29,7 @@ import java.util.stream.Stream;
 public final class NodeProcess {
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration EXIT = Duration.ofSeconds(60);
+    private static final String PID = ".pid";
     private static final int LOG_TAIL_BYTES = 2000;
     /**
      * Lowers a command's priority, so that traders and {@code status} get a core when nodes would use them all. Linux
@@ -47,8 +52,30 @@ public final class NodeProcess {
         this.config = config;
         this.clusterFile = clusterFile;
         this.node = node;
-        this.runDir = clusterFile.resolveSibling("run");
-        this.pidFile = new PidFile(runDir.resolve(node.name() + ".pid"));
+        this.runDir = runDirOf(clusterFile);
+        this.pidFile = new PidFile(runDir.resolve(node.name() + PID));
+    }
+
+    /** Every process that was started from a cluster's file, those of members that it no longer lists too. */
+    public static List<NodeProcess> everStarted(Path clusterFile, ClusterConfig config) throws IOException {
+        if (!Files.isDirectory(runDirOf(clusterFile))) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(runDirOf(clusterFile))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(file -> file.endsWith(PID))
+                    .map(file -> forStopping(clusterFile, config, file.substring(0, file.length() - PID.length())))
+                    .toList();
+        }
+    }
+
+    /** Stopping a node takes only its name. */
+    static NodeProcess forStopping(Path clusterFile, ClusterConfig config, String name) {
+        return new NodeProcess(clusterFile, config, new NodeConfig(name, "", new Address("", 0), clusterFile));
+    }
+
+    static Path runDirOf(Path clusterFile) {
+        return clusterFile.resolveSibling("run");
     }
 
     public NodeConfig node() {
@@ -90,6 +117,10 @@ public final class NodeProcess {
 
     /** Makes the calling process this node, until it closes the result or ends. */
     public Closeable claim() throws IOException {
+        DataDisks.requireFit(clusterFile, node);
+        if (node.group().equals(NodeConfig.LEDGER) && node.jdbcUrl().isEmpty()) {
+            PrivateFiles.folder(node.dataDir());
+        }
         FileChannel claim = lockFile(node.name() + ".lock");
         if (claim.tryLock() == null) {
             claim.close();
@@ -150,7 +181,9 @@ public final class NodeProcess {
 
     private long launch(List<String> jvmFlags, Map<String, String> environment) throws IOException {
         Ports.requireFree(node);
-        Files.createDirectories(log().getParent());
+        DataDisks.requireFit(clusterFile, node);
+        PrivateFiles.folder(requireNonNull(log().getParent()));
+        PrivateFiles.file(log());
         // A session of its own keeps the node clear of the terminal's signals. setsid keeps the pid.
         List<String> command = new ArrayList<>(List.of("setsid"));
         if (Host.local().isCrowdedBy(config.nodesBeside(node))) {
@@ -172,7 +205,7 @@ public final class NodeProcess {
     }
 
     private FileChannel lockFile(String name) throws IOException {
-        Files.createDirectories(runDir);
+        PrivateFiles.folder(runDir);
         return FileChannel.open(runDir.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 

@@ -7,6 +7,7 @@ import io.kestrel.kafka.KafkaBus;
 import io.kestrel.lab.ExitHook;
 import io.kestrel.lab.Threads;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.DataDisks;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.Worker;
 import io.kestrel.platform.real.SharedScratchpad;
@@ -46,6 +47,7 @@ public final class ScratchCluster implements AutoCloseable {
     public ScratchCluster(Path parent, Layout layout) throws IOException {
         folder = Files.createTempDirectory(Files.createDirectories(parent), "kestrel-");
         try {
+            DataDisks.markThrowaway(folder);
             cluster = Cluster.create(folder, layout);
         } catch (IOException | RuntimeException e) {
             IoUtil.delete(folder.toFile(), true);

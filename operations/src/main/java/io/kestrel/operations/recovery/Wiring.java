@@ -34,6 +34,7 @@ record Wiring(ClusterConfig config) {
         for (String oms : ofKind("oms")) {
             int number = Streams.source(oms);
             wires.add(new Wire(Streams.trades(number), oms, List.of()));
+            wires.add(new Wire(Streams.changes(number), oms, List.of()));
             wires.add(new Wire(Streams.reports(number), oms, List.of()));
             ofKind("matching")
                     .forEach(to -> wires.add(new Wire(Streams.orders(number, Streams.source(to)), oms, List.of(to))));
