@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 final class Exchange {
     static final int INSTRUMENTS = 4;
 
+    /** How far the matching groups' clocks are behind order management's. */
+    static final long CLOCK_LAG_MS = 7;
+
     final List<TestOms> groups = new ArrayList<>();
     private final List<MatchingMachine> matchers = new ArrayList<>();
     private final Map<String, TestStream> matchingStreams = new TreeMap<>();
@@ -52,6 +55,12 @@ final class Exchange {
         return (instrument - 1) % matchers.size() + 1;
     }
 
+    Exchange startRules2() {
+        groups.forEach(oms -> oms.apply(new OmsChange.SetRules(2)));
+        matchers.forEach(matcher -> matcher.startRules(2, 0));
+        return this;
+    }
+
     TestOms groupOf(int account) {
         return groups.get((account - 1) % groups.size());
     }
@@ -61,7 +70,7 @@ final class Exchange {
         String name = Streams.orders(oms.group, matchingGroup);
         Block block = next(name, oms.stream(name), limit);
         MatchingMachine matcher = matchers.get(matchingGroup - 1);
-        matcher.onBlock(name, block, 0);
+        matcher.onBlock(name, block, oms.timeMs - CLOCK_LAG_MS);
         while (matcher.isPaused()) {
             matcher.resume();
         }
