@@ -98,6 +98,12 @@ public final class ReferenceMatcher {
         return order == null ? 0 : order.open;
     }
 
+    /** An open order's price, or 0. */
+    public long price(int instrument, int account, long request) {
+        Order order = open.get(new OrderId(instrument, account, request));
+        return order == null ? 0 : order.price;
+    }
+
     /** An open order's lots, fills included, or 0. */
     public long totalQuantity(int instrument, int account, long request) {
         Order order = open.get(new OrderId(instrument, account, request));

@@ -3,6 +3,8 @@ package io.kestrel.simulator.check;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.simulator.check.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +19,35 @@ public final class AccountRecord {
     record Answer(Outcome outcome, int group, long sequence) {}
 
     /** One change to an order, or a miss, in the terms that reports and results share. */
-    record Execution(Report.Kind kind, int instrument, long request, long price, long quantity) {}
+    record Execution(
+            Report.Kind kind, int instrument, long request, long price, long quantity, long timeMs, String detail) {
+        static Execution of(Report report) {
+            boolean amended = report.kind == Report.Kind.AMENDED;
+            return new Execution(
+                    report.kind,
+                    report.instrument,
+                    report.request,
+                    amended ? report.orderPrice : report.price,
+                    report.quantity,
+                    report.timeMs,
+                    amended
+                            ? report.open + " open"
+                            : report.kind == Report.Kind.FILL ? report.tradeId().toString() : "");
+        }
+
+        /** {@code request} is the taker's or the maker's. */
+        static Execution of(Result result, long request, TradeId id) {
+            boolean amended = result.kind == Result.Kind.AMENDED;
+            return new Execution(
+                    Report.Kind.valueOf(result.kind.name()),
+                    result.instrument,
+                    request,
+                    result.price,
+                    result.quantity,
+                    result.timeMs,
+                    amended ? result.open + " open" : result.kind == Result.Kind.FILL ? id.toString() : "");
+        }
+    }
 
     private final int account;
     private final List<Request> requests = new ArrayList<>();
@@ -81,8 +111,7 @@ public final class AccountRecord {
                 throw new Violation(Rule.EXACTLY_ONCE, "a request took effect again: " + report);
             }
         } else if (lostReports || reportedAnswers.contains(report.request)) {
-            executions.add(
-                    new Execution(report.kind, report.instrument, report.request, report.price, report.quantity));
+            executions.add(Execution.of(report));
         } else {
             throw new Violation(Rule.EXACTLY_ONCE, "before its request's answer came: " + report);
         }

@@ -5,16 +5,17 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Receipt;
-import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.simulator.check.AccountRecord.Answer;
 import io.kestrel.simulator.check.AccountRecord.Execution;
 import io.kestrel.simulator.check.Violation.Rule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +29,18 @@ import java.util.Queue;
 public final class Audit {
     private record RequestId(int account, long number) {}
 
+    /** A request, and the time of the entry that brought it to matching. */
+    private record Input(Request request, long timeMs) {}
+
+    /** No simulated exchange is restored from a backup. */
+    private static final int GENERATION = 1;
+
     private final Wiretap wiretap;
     private final List<AccountRecord> accounts;
     private final int omsGroups;
     private final Funds funds = new Funds();
-    private final Map<RequestId, Answer> accepted = new HashMap<>();
+    private final Map<RequestId, Map<Integer, Answer>> accepted = new HashMap<>();
+    private final Map<Integer, Long> oldestOpen = new HashMap<>();
     private final Map<Integer, List<Execution>> executionsByAccount = new HashMap<>();
 
     /** Account a is at index a - 1, and belongs to order-management group (a - 1) % omsGroups + 1. */
@@ -52,7 +60,9 @@ public final class Audit {
                     wiretap.stream(Streams.results(group)).decode(in -> fields(new Result().read(in))),
                     results.stream().map(Audit::fields).toList());
             checkTrades(group, results);
-            results.forEach(this::expectReports);
+            for (int i = 0; i < results.size(); i++) {
+                expectReports(results.get(i), new TradeId(GENERATION, group, i + 1));
+            }
         }
         for (AccountRecord account : accounts) {
             checkAnswers(account);
@@ -62,26 +72,43 @@ public final class Audit {
         if (balances.stream().anyMatch(balance -> balance.available() < 0)) {
             throw new Violation(Rule.FUNDS, "an account is overdrawn: " + balances);
         }
+        for (int oms = 1; oms <= omsGroups; oms++) {
+            new BackOffice(wiretap, oms, omsGroups).check(deposits, balances);
+        }
     }
 
     private List<Result> replay(int group) {
         ReferenceMatcher matcher = new ReferenceMatcher();
         List<Result> results = new ArrayList<>();
-        List<Request> input = inputOf(group);
+        List<Input> input = inputOf(group);
         long sequence = 0;
-        for (Request request : input) {
+        for (Input next : input) {
+            Request request = next.request;
             RequestId id = new RequestId(request.account, request.number);
-            if (accepted.put(id, new Answer(Outcome.ACCEPTED, group, ++sequence)) != null) {
+            Map<Integer, Answer> byInstrument = accepted.computeIfAbsent(id, unused -> new HashMap<>());
+            if (byInstrument.put(request.instrument, new Answer(Outcome.ACCEPTED, group, ++sequence)) != null) {
                 throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
             }
-            results.addAll(matcher.apply(sequence, request));
+            if (next.timeMs == 0) {
+                throw new Violation(Rule.EXACTLY_ONCE, id + " was matched with no time");
+            }
+            for (Result result : matcher.apply(sequence, request)) {
+                result.timeMs = next.timeMs;
+                results.add(result);
+            }
         }
-        input.forEach(
-                order -> funds.freezeFor(order, matcher.openQuantity(order.instrument, order.account, order.number)));
+        for (Input next : input) {
+            Request order = next.request;
+            long open = matcher.openQuantity(order.instrument, order.account, order.number);
+            funds.freezeFor(order, matcher.price(order.instrument, order.account, order.number), open);
+            if (open > 0) {
+                oldestOpen.merge(order.account, order.number, Math::min);
+            }
+        }
         return results;
     }
 
-    private List<Request> inputOf(int group) {
+    private List<Input> inputOf(int group) {
         List<Receipt> receipts = new ArrayList<>();
         List<Queue<Request>> orders = new ArrayList<>();
         for (int oms = 1; oms <= omsGroups; oms++) {
@@ -89,7 +116,7 @@ public final class Audit {
             orders.add(
                     new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(in -> new Request().read(in))));
         }
-        List<Request> input = new ArrayList<>();
+        List<Input> input = new ArrayList<>();
         receipts.sort(Comparator.comparingLong(Receipt::firstSequence));
         for (Receipt receipt : receipts) {
             Queue<Request> sent = orders.get(receipt.omsGroup() - 1);
@@ -97,8 +124,7 @@ public final class Audit {
                 throw new Violation(Rule.EXACTLY_ONCE, receipt + " came after sequence " + input.size());
             }
             for (int i = 0; i < receipt.count(); i++) {
-                Request order = sent.remove();
-                input.add(accounts.get(order.account - 1).request(order.number));
+                input.add(new Input(asSent(sent.remove()), receipt.timeMs()));
             }
         }
         if (!orders.stream().allMatch(Queue::isEmpty)) {
@@ -107,18 +133,24 @@ public final class Audit {
         return input;
     }
 
+    /** The trader's own copy, unless that is a mass cancel on every instrument, which is forwarded once for each. */
+    private Request asSent(Request forwarded) {
+        Request sent = accounts.get(forwarded.account - 1).request(forwarded.number);
+        return sent.instrument == 0 && sent.action == forwarded.action ? forwarded : sent;
+    }
+
     private void checkTrades(int group, List<Result> results) {
         for (int oms = 1; oms <= omsGroups; oms++) {
-            List<List<Number>> expected = new ArrayList<>();
+            List<List<Object>> expected = new ArrayList<>();
             for (int i = 0; i < results.size(); i++) {
                 Result result = results.get(i);
                 if (result.kind == Result.Kind.FILL && (result.account - 1) % omsGroups + 1 == oms) {
                     Trade trade = tradeOf(group, i + 1, result);
-                    funds.settle(trade);
+                    funds.settle(trade, Market.of(trade.instrument));
                     expected.add(fields(trade));
                 }
             }
-            List<List<Number>> actual = wiretap.stream(Streams.trades(oms)).decode(in -> new Trade().read(in)).stream()
+            List<List<Object>> actual = wiretap.stream(Streams.trades(oms)).decode(in -> new Trade().read(in)).stream()
                     .filter(trade -> trade.matchingGroup == group)
                     .map(Audit::fields)
                     .toList();
@@ -126,13 +158,10 @@ public final class Audit {
         }
     }
 
-    private void expectReports(Result result) {
-        Report.Kind kind = Report.Kind.valueOf(result.kind.name());
-        executionsOf(result.account)
-                .add(new Execution(kind, result.instrument, result.request, result.price, result.quantity));
-        if (kind == Report.Kind.FILL) {
-            executionsOf(result.makerAccount)
-                    .add(new Execution(kind, result.instrument, result.makerRequest, result.price, result.quantity));
+    private void expectReports(Result result, TradeId id) {
+        executionsOf(result.account).add(Execution.of(result, result.request, id));
+        if (result.kind == Result.Kind.FILL) {
+            executionsOf(result.makerAccount).add(Execution.of(result, result.makerRequest, id));
         }
     }
 
@@ -140,12 +169,17 @@ public final class Audit {
         for (long number = 1; number <= account.lastRequest(); number++) {
             RequestId id = new RequestId(account.account(), number);
             Answer told = account.answer(number);
-            Answer truth = accepted.get(id);
+            Collection<Answer> truth = accepted.getOrDefault(id, Map.of()).values();
             boolean right = told == null
                     ? account.lostReports()
-                    : truth == null ? told.outcome() != Outcome.ACCEPTED : told.equals(truth);
+                    : truth.isEmpty() ? told.outcome() != Outcome.ACCEPTED : truth.contains(told);
             if (!right) {
                 throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, id + " got " + told + ", but matching has " + truth);
+            }
+            long oldest = oldestOpen.getOrDefault(account.account(), number);
+            if (!truth.isEmpty() && account.request(number).instrument == 0 && oldest < number) {
+                throw new Violation(
+                        Rule.ACCEPTED_ORDERS_SURVIVE, "order " + oldest + " outlived the mass cancel " + id);
             }
         }
     }
@@ -183,11 +217,26 @@ public final class Audit {
         trade.seller = fill.takerBuys ? fill.makerAccount : fill.account;
         trade.price = fill.price;
         trade.quantity = fill.quantity;
+        trade.timeMs = fill.timeMs;
+        trade.generation = GENERATION;
+        trade.takerBuys = fill.takerBuys;
+        trade.buyerRequest = fill.takerBuys ? fill.request : fill.makerRequest;
+        trade.sellerRequest = fill.takerBuys ? fill.makerRequest : fill.request;
         return trade;
     }
 
-    private static List<Number> fields(Trade t) {
-        return List.of(t.resultId, t.instrument, t.buyer, t.seller, t.price, t.quantity);
+    private static List<Object> fields(Trade t) {
+        return List.of(
+                t.id(),
+                t.instrument,
+                t.buyer,
+                t.seller,
+                t.price,
+                t.quantity,
+                t.timeMs,
+                t.takerBuys,
+                t.buyerRequest,
+                t.sellerRequest);
     }
 
     private static List<Object> fields(Result r) {
@@ -201,6 +250,8 @@ public final class Audit {
                 r.makerAccount,
                 r.makerRequest,
                 r.price,
-                r.quantity);
+                r.quantity,
+                r.open,
+                r.timeMs);
     }
 }

@@ -11,8 +11,6 @@ import java.util.Map;
 
 /** What every account should hold, worked out from deposits, fills and open orders alone. */
 public final class Funds {
-    private static final int QUOTE = 0;
-
     private record Holding(int account, int asset) {}
 
     private final Map<Holding, Long> totals = new HashMap<>();
@@ -22,18 +20,22 @@ public final class Funds {
         totals.merge(new Holding(account, asset), amount, Math::addExact);
     }
 
-    void settle(Trade trade) {
-        deposit(trade.buyer, QUOTE, -trade.price * trade.quantity);
-        deposit(trade.seller, QUOTE, trade.price * trade.quantity);
-        deposit(trade.buyer, trade.instrument, trade.quantity);
-        deposit(trade.seller, trade.instrument, -trade.quantity);
+    void settle(Trade trade, Market market) {
+        long cost = trade.price * trade.quantity * market.quoteUnits();
+        long amount = trade.quantity * market.baseUnits();
+        deposit(trade.buyer, market.quote(), -cost);
+        deposit(trade.seller, market.quote(), cost);
+        deposit(trade.buyer, market.base(), amount);
+        deposit(trade.seller, market.base(), -amount);
     }
 
-    void freezeFor(Request order, long openLots) {
+    /** The price is the order's latest, after any amends. */
+    void freezeFor(Request order, long price, long openLots) {
         if (openLots > 0) {
+            Market market = Market.of(order.instrument);
             frozen.merge(
-                    new Holding(order.account, order.buy ? QUOTE : order.instrument),
-                    order.buy ? order.price * openLots : openLots,
+                    new Holding(order.account, order.buy ? market.quote() : market.base()),
+                    openLots * (order.buy ? price * market.quoteUnits() : market.baseUnits()),
                     Math::addExact);
         }
     }

@@ -16,6 +16,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.check.AccountRecord;
 import io.kestrel.simulator.check.Audit;
+import io.kestrel.simulator.check.Market;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.check.Wiretap;
@@ -40,6 +41,9 @@ public final class Exchange {
     private static final long RESUME_WITHIN_NS = 5 * World.SECONDS;
     private static final long POLL_NS = 10 * World.MILLIS;
     private static final long RICH = 1_000_000_000;
+
+    /** Of each asset, enough for a few orders. */
+    private static final List<Long> POOR = List.of(6_000L, 2_000L, 150L);
 
     private final World world;
     private final Shape shape;
@@ -136,18 +140,19 @@ public final class Exchange {
             }
         }
         await("the consumers are registered", operator::isIdle);
-        List<Instrument> instruments = IntStream.rangeClosed(1, Shape.INSTRUMENTS)
-                .mapToObj(id -> new Instrument(id, "I" + id, "1", "1", (id - 1) % shape.matchingGroups() + 1))
+        List<Instrument> instruments = Market.ALL.stream()
+                .map(market -> market.listing(shape.matchingGroups()))
                 .toList();
         forEachOms(oms -> {
             operator.change(oms, new OmsChange.SetSupplyCap(Long.MAX_VALUE / shape.omsGroups()));
+            Market.ASSETS.forEach(asset -> operator.change(oms, new OmsChange.AddAsset(asset, false)));
             operator.change(oms, new OmsChange.ListInstruments(instruments));
             operator.change(oms, new OmsChange.AddAccounts(new AccountRange(oms, Shape.ACCOUNTS, shape.omsGroups())));
         });
         await("the venue is set up", operator::isIdle);
         for (int account = 1; account <= Shape.ACCOUNTS; account++) {
-            for (int asset = 0; asset <= Shape.INSTRUMENTS; asset++) {
-                deposit(account, asset, account > 1 ? RICH : asset == 0 ? 3_000 : 30);
+            for (int asset = 0; asset < Market.ASSETS.size(); asset++) {
+                deposit(account, asset, account > 1 ? RICH : POOR.get(asset));
             }
         }
         await("the accounts are funded", operator::isIdle);
@@ -158,7 +163,7 @@ public final class Exchange {
     public void topUp() {
         deposit(
                 1,
-                world.random().nextInt(Shape.INSTRUMENTS + 1),
+                world.random().nextInt(Market.ASSETS.size()),
                 1 + world.random().nextInt(100));
     }
 
@@ -274,7 +279,7 @@ public final class Exchange {
     private boolean isConsumed(NodeStatus.Output output, List<NodeStatus.Input> inputs) {
         String stream = output.name();
         int readingGroups = switch (Streams.kind(stream)) {
-            case "orders", "receipts", "trades" -> 1;
+            case "orders", "receipts", "trades", "changes" -> 1;
             case "results" -> shape.omsGroups() + 1;
             default -> 0;
         };

@@ -104,7 +104,7 @@ final class ReplicaWatch {
         String stream = output.name();
         wiretap.stream(stream).see(replica.name(), output.last());
         long unneededId = switch (Streams.kind(stream)) {
-            case "results", "trades" -> settlement.committedId(stream);
+            case "results", "trades", "changes" -> settlement.committedId(stream);
             case "orders", "receipts" -> wiretap.stream(stream).lastId();
             default -> output.last().id();
         };

@@ -4,19 +4,17 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.platform.Address;
-import io.kestrel.protocol.Streams;
+import io.kestrel.simulator.check.Market;
 import io.kestrel.simulator.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** How large a simulated exchange is. */
 public record Shape(int replicas, int omsGroups, int matchingGroups, int busGroups, Tuning tuning) {
     static final int GATEWAYS = 2;
     static final int ACCOUNTS = 4;
-    static final int INSTRUMENTS = 3;
+    static final int INSTRUMENTS = Market.ALL.size();
     private static final long ELECTION_TIMEOUT_MS = 100;
     private static final long AMPLE_BYTES = 1L << 30;
 
@@ -52,10 +50,7 @@ public record Shape(int replicas, int omsGroups, int matchingGroups, int busGrou
 
     /** The streams that the bus carries. */
     List<String> busStreams() {
-        return Stream.concat(
-                        IntStream.rangeClosed(1, matchingGroups).mapToObj(Streams::results),
-                        IntStream.rangeClosed(1, omsGroups).mapToObj(Streams::trades))
-                .toList();
+        return config("any").publishedStreams();
     }
 
     ClusterConfig config(String clusterId) {
