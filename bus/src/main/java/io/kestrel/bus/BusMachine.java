@@ -5,6 +5,8 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Envelope;
 import io.kestrel.replication.Image;
@@ -20,19 +22,34 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
-/** The built-in bus: it copies each stream into its own buffer, and keeps the cursors that hold back trimming. */
+/**
+ * The built-in bus: it copies each stream into its own buffer, and keeps the cursors that hold back trimming. The venue's
+ * own streams and consumers always have room. Any other stream counts against whoever made it.
+ */
 public final class BusMachine implements Machine {
-    static final int MAX_STREAMS = 1024;
+    private static final int RULES = 2;
+
+    /** The first rules' one limit, which any key could use up. */
+    private static final int FIRST_MAX_STREAMS = 1024;
+
+    /** Well above all that the first rules, guests and the largest venue can have made. */
+    private static final int MAX_STREAMS = 4096;
+
     static final int MAX_CONSUMERS = 256;
 
-    record Topic(String stream, List<BusCall.Cursor> consumers) {}
+    record Topic(
+            String stream,
+            List<BusCall.Cursor> consumers,
+            @Since(2) String owner) {}
 
-    record State(List<Topic> topics) {}
+    record State(List<Topic> topics, @Since(2) int rules) {}
 
     private static final Envelope<State> STATE = new Envelope<>(State.class);
 
     private final Outboxes outboxes;
     private final NavigableMap<String, NavigableMap<String, Long>> cursors = new TreeMap<>();
+    private final Owners owners = new Owners();
+    private int rules = 1;
 
     public BusMachine(Outboxes outboxes) {
         this.outboxes = outboxes;
@@ -40,12 +57,49 @@ public final class BusMachine implements Machine {
 
     @Override
     public boolean receives(String stream) {
-        return cursors.containsKey(stream) || (Streams.isValidName(stream) && cursors.size() < MAX_STREAMS);
+        return cursors.containsKey(stream)
+                || (Streams.isValidName(stream) && (rules >= 2 || cursors.size() < FIRST_MAX_STREAMS));
+    }
+
+    /** The subject of the publish key whose stream this is, or empty. */
+    public String publisherOf(String stream) {
+        return owners.publisherOf(stream);
+    }
+
+    /** A stream that was published under the first rules has no owner, and stays open to every publish key. */
+    @Override
+    public boolean onGuest(String stream, String subject) {
+        boolean shared = cursors.containsKey(stream)
+                && publisherOf(stream).isEmpty()
+                && outboxes.named(stream).lastId() > 0;
+        if (!shared && !owners.claimToPublish(stream, subject)) {
+            return false;
+        }
+        consumersOf(stream);
+        return true;
+    }
+
+    @Override
+    public boolean keepsFence(String stream) {
+        return !BusCall.isGuestStream(stream);
+    }
+
+    @Override
+    public Rules rules() {
+        return new Rules(RULES, rules);
+    }
+
+    @Override
+    public void startRules(int version, long timeMs) {
+        rules = version;
     }
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
         consumersOf(stream);
+        if (block.after().id() == 0 && !BusCall.isGuestStream(stream)) {
+            owners.release(stream);
+        }
         outboxes.named(stream).append(block);
         return true;
     }
@@ -56,22 +110,24 @@ public final class BusMachine implements Machine {
         if (query != call instanceof BusCall.Describe) {
             return "only Describe is a query";
         }
-        if (!Streams.isValidName(call.stream())
-                || (call instanceof BusCall.Register register && !Streams.isValidName(register.consumer()))) {
+        if (!Streams.isValidName(call.stream()) || (!query && !Streams.isValidName(consumerOf(call)))) {
             return "a name is up to 64 lower-case letters, digits, dashes and underscores";
         }
         // Whoever moves a cursor can have messages destroyed, so a reader moves only its own.
         boolean operator = caller.scope() == Scope.ADMIN || caller.scope() == Scope.NODE;
         boolean own = caller.scope() == Scope.READ && caller.subject().equals(consumerOf(call));
+        if (own && BusCall.isReserved(caller.subject())) {
+            return "the name " + caller.subject() + " is the cluster's own; use a read key of another name";
+        }
         return query || operator || own ? "" : "this needs an admin key, or a read key issued to the consumer's name";
     }
 
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
         BusCall call = BusCall.CODEC.decode(body);
-        return describe(
-                call.stream(),
-                receives(call.stream()) ? change(call) : "the bus carries at most " + MAX_STREAMS + " streams");
+        String error = cursors.containsKey(call.stream()) ? "" : admit(call);
+        boolean changesNothing = call instanceof BusCall.Retire && rules >= 2 && !cursors.containsKey(call.stream());
+        return describe(call.stream(), error.isEmpty() && !changesNothing ? change(call) : error);
     }
 
     @Override
@@ -103,10 +159,31 @@ public final class BusMachine implements Machine {
 
     @Override
     public void restore(InputStream image) throws IOException {
-        for (Topic topic : STATE.read(image).topics) {
+        State state = STATE.read(image);
+        rules = Math.max(1, state.rules);
+        for (Topic topic : state.topics) {
+            owners.restore(topic.stream, topic.owner);
             Map<String, Long> consumers = consumersOf(topic.stream);
             topic.consumers.forEach(cursor -> consumers.put(cursor.consumer(), cursor.id()));
         }
+    }
+
+    /** Why a call on a stream that the bus does not yet have is refused, or empty. */
+    private String admit(BusCall call) {
+        String consumer = consumerOf(call);
+        if (rules < 2) {
+            return receives(call.stream()) ? "" : "the bus carries at most " + FIRST_MAX_STREAMS + " streams";
+        }
+        if (call instanceof BusCall.Commit) {
+            return notRegistered(call);
+        }
+        boolean venues =
+                BusCall.isReserved(consumer) && !BusCall.isGuestStream(call.stream()) && cursors.size() < MAX_STREAMS;
+        return venues || call instanceof BusCall.Retire ? "" : owners.claimToAwait(call.stream(), consumer);
+    }
+
+    private static String notRegistered(BusCall call) {
+        return "the consumer is not registered on " + call.stream();
     }
 
     private String change(BusCall call) {
@@ -114,13 +191,14 @@ public final class BusMachine implements Machine {
         Outbox stream = outboxes.named(call.stream());
         String consumer = consumerOf(call);
         if (call instanceof BusCall.Register) {
-            if (!consumers.containsKey(consumer) && consumers.size() == MAX_CONSUMERS) {
+            boolean assured = rules >= 2 && BusCall.isReserved(consumer) && consumers.size() < 2 * MAX_CONSUMERS;
+            if (!consumers.containsKey(consumer) && consumers.size() >= MAX_CONSUMERS && !assured) {
                 return "a stream has at most " + MAX_CONSUMERS + " consumers";
             }
             consumers.putIfAbsent(consumer, stream.trimmed().id());
         } else if (call instanceof BusCall.Commit commit) {
             if (!consumers.containsKey(consumer)) {
-                return "the consumer is not registered on " + call.stream();
+                return notRegistered(call);
             }
             if (commit.id() > stream.lastId()) {
                 return consumer + " has consumed " + commit.id() + ", but " + call.stream() + " ends at "
@@ -143,7 +221,7 @@ public final class BusMachine implements Machine {
 
     private Map<String, Long> consumersOf(String stream) {
         return cursors.computeIfAbsent(stream, name -> {
-            outboxes.named(name);
+            var unused = BusCall.isGuestStream(name) ? outboxes.lean(name) : outboxes.named(name);
             return new TreeMap<>();
         });
     }
@@ -158,9 +236,11 @@ public final class BusMachine implements Machine {
     }
 
     private State state() {
-        return new State(cursors.keySet().stream()
-                .map(stream -> new Topic(stream, listed(stream)))
-                .toList());
+        return new State(
+                cursors.keySet().stream()
+                        .map(stream -> new Topic(stream, listed(stream), owners.of(stream)))
+                        .toList(),
+                rules);
     }
 
     private List<BusCall.Cursor> listed(String stream) {

@@ -131,6 +131,11 @@ public final class Caller {
 
     private final class Replies implements GroupLink.Listener {
         @Override
+        public boolean needsLeader() {
+            return !pending.isEmpty();
+        }
+
+        @Override
         public void onLeaderChange() {
             resend();
         }

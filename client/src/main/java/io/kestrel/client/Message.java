@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
@@ -45,6 +46,11 @@ public record Message(long id, int checksum, DirectBuffer body) {
     /** For a message of a trades stream. */
     public Trade trade() {
         return new Trade().read(new Reader().wrap(body));
+    }
+
+    /** For a message of a changes stream. */
+    public Change change() {
+        return Change.CODEC.decode(body);
     }
 
     /** For a message of a results stream. */

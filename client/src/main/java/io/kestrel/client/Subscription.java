@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one stream from a group's leader, across failovers, delivering each message once and in order. Calls and
+ * Follows one stream from a group's leader, or from a follower while no leader is heard, delivering each message once and in order. Calls and
  * callbacks are on the platform's loop.
  *
  * <p>The reader sets the pace: it is sent at most two {@link NodeMessage.Subscribe#WINDOW_BYTES} and two blocks more
@@ -103,7 +103,7 @@ public final class Subscription {
     }
 
     public boolean hasLeader() {
-        return group.hasLeader();
+        return group.isInSight();
     }
 
     /** Why nothing may be arriving, for an error message. */
@@ -132,6 +132,16 @@ public final class Subscription {
     }
 
     private final class Deliveries implements GroupLink.Listener {
+        @Override
+        public boolean needsLeader() {
+            return sink != null;
+        }
+
+        @Override
+        public boolean takesStandIn() {
+            return sink != null;
+        }
+
         @Override
         public void onLeaderChange() {
             subscribed = false;

@@ -34,6 +34,7 @@ final class Feeds {
     }
 
     void onSubscribe(Session session, NodeMessage.SubscribeFor request) {
+        session.require(session.scope() == Scope.NODE, "pick one group's results from a stream");
         open(
                 session,
                 request.whole(),
@@ -80,6 +81,8 @@ final class Feeds {
     private void add(Session session, long number, Feed feed) {
         session.feeds.put(number, feed);
         readers.add(session);
+        // It may start with a segment from disk.
+        session.share.onFed(parts.platform().nanoTime(), parts.config().tuning().streamSegmentBytes());
     }
 
     private void open(Session session, NodeMessage.Subscribe request, Consumer<MessageBuffer> serve) {
@@ -93,6 +96,9 @@ final class Feeds {
             session.send(new NodeMessage.Rejected(number, "the range ends before it starts"));
         } else if (session.feeds.size() + session.accountFeeds.size() >= MAX_A_LINK) {
             session.send(new NodeMessage.Rejected(number, "a link has at most " + MAX_A_LINK + " subscriptions"));
+        } else if (session.scope() != Scope.NODE && session.share.subscriptions() >= Share.MAX_SUBSCRIPTIONS) {
+            session.send(new NodeMessage.Rejected(
+                    number, "a key has at most " + Share.MAX_SUBSCRIPTIONS + " subscriptions on a node"));
         } else if (parts.replica().isRecovering() && !repair) {
             session.send(new NodeMessage.Unavailable(number, NodeMessage.Absence.RECOVERING, 0, 0));
         } else if (buffer == null) {
@@ -133,12 +139,26 @@ final class Feeds {
         for (Session session : readers) {
             for (Iterator<Feed> feeds = session.feeds.values().iterator(); feeds.hasNext(); ) {
                 Feed feed = feeds.next();
-                more |= feed.poll();
+                more |= session.scope() == Scope.NODE ? feed.poll() : pollInShare(session, feed, nowNs);
                 if (feed.isOver()) {
                     feeds.remove();
                 }
             }
         }
+        return more;
+    }
+
+    private static boolean pollInShare(Session session, Feed feed, long nowNs) {
+        Share share = session.share;
+        if (share.isOverfed(nowNs)) {
+            return false;
+        }
+        if (share.isFedInTurn(nowNs)) {
+            return true;
+        }
+        long before = session.sentBytes;
+        boolean more = feed.poll();
+        share.onFed(nowNs, session.sentBytes - before);
         return more;
     }
 }

@@ -26,6 +26,7 @@ final class Port implements Link.Listener {
     private final Requests requests;
     private final Feeds feeds;
     private final Upkeep upkeep;
+    private final Shares shares;
     private final Supplier<NodeStatus> status;
     private final Writer out = new Writer();
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
@@ -39,6 +40,7 @@ final class Port implements Link.Listener {
         this.feeds = duties.feeds();
         this.upkeep = duties.upkeep();
         this.status = status;
+        this.shares = new Shares(parts);
         this.lead = new Lead(parts, routes, duties, sessions.values());
     }
 
@@ -53,7 +55,7 @@ final class Port implements Link.Listener {
     /** Runs last in a turn, so that orders go first. Returns whether work is left. */
     boolean poll(long nowNs) {
         enforceRevocations();
-        return false;
+        return shares.poll(nowNs);
     }
 
     void enforceRevocations() {
@@ -69,20 +71,29 @@ final class Port implements Link.Listener {
 
     @Override
     public void onOpen(Link link) {
-        sessions.put(link, new Session(link, out));
+        if (link.identity().scope() == Scope.TRADE) {
+            link.fail(new MalformedException("a TRADE key may not talk to a replica; connect to a gateway"));
+        } else {
+            sessions.put(link, new Session(link, out, shares));
+        }
     }
 
     @Override
     public void onFrame(Link link, DirectBuffer frame) {
         Session session = requireNonNull(sessions.get(link));
-        session.require(session.scope() != Scope.TRADE, "talk to a replica; connect to a gateway");
         if (frame.capacity() > 0 && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
             session.require(session.scope() == Scope.NODE, "take part in replication");
             replica.onFrame(link, frame);
-            return;
+        } else if (session.scope() == Scope.NODE) {
+            handle(session, frame);
+        } else {
+            session.defer(frame, kept -> handle(session, kept));
         }
+    }
+
+    private void handle(Session session, DirectBuffer frame) {
         NodeMessage message = NodeMessage.CODEC.decode(frame);
-        if (revocationsEnforced > 0 && parts.host().revoked().contains(link.identity())) {
+        if (revocationsEnforced > 0 && parts.host().revoked().contains(session.link.identity())) {
             session.closeAsRevoked();
             return;
         }
@@ -117,8 +128,8 @@ final class Port implements Link.Listener {
             feeds.onChange(session, change);
         } else if (message instanceof NodeMessage.GetEnd question) {
             feeds.onGetEnd(session, question);
-        } else if (message instanceof NodeMessage.Watch) {
-            lead.onWatch(session);
+        } else if (message instanceof NodeMessage.Watch watch) {
+            lead.onWatch(session, watch);
         } else if (message instanceof NodeMessage.GetStatus) {
             session.send(new NodeMessage.Status(status.get()));
         } else {
@@ -131,6 +142,7 @@ final class Port implements Link.Listener {
     public void onClose(Link link, String cause) {
         Session session = sessions.remove(link);
         if (session != null) {
+            session.onClosed();
             requests.forget(session);
             feeds.forget(session);
             upkeep.forget(session);

@@ -12,9 +12,11 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Replica;
 import io.kestrel.stream.Applied;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -69,8 +71,7 @@ final class Requests {
     void forget(Session session) {
         waiting.remove(session);
         confirmations.forget(session);
-        session.batches.clear();
-        session.unansweredBytes = 0;
+        session.forgetRequests();
     }
 
     void onSubmit(Session session, DirectBuffer batch) {
@@ -99,7 +100,12 @@ final class Requests {
         if (screen(session, stream, attempt, fence.epoch())) {
             propose(
                     session,
-                    new LogCommand.Fence(stream, fence.epoch()),
+                    new LogCommand.Fence(
+                            stream,
+                            fence.epoch(),
+                            session.scope() == Scope.PUBLISH
+                                    ? session.link.identity().subject()
+                                    : ""),
                     charge(session, NOTHING),
                     applied -> answer(session, stream, attempt, applied.refusal()));
         }
@@ -146,10 +152,11 @@ final class Requests {
         int cost = charge(session, call.body());
         if (call.query()) {
             DirectBuffer body = Writer.copyOf(call.body());
-            parts.proposer().confirm(() -> {
-                session.unansweredBytes -= cost;
-                reply(session, number, parts.host().machine().onQuery(body));
-            });
+            parts.proposer()
+                    .confirm(() -> session.deferQuery(() -> {
+                        session.unansweredBytes -= cost;
+                        query(session, number, body);
+                    }));
         } else {
             propose(
                     session,
@@ -161,21 +168,47 @@ final class Requests {
 
     void onControl(Session session, NodeMessage.Control control) {
         Runnable done = () -> session.send(new NodeMessage.Reply(control.call(), NOTHING));
-        String refusal = session.scope() == Scope.ADMIN ? parts.replica().control(control) : "this needs an admin key";
+        String refusal = session.scope() == Scope.ADMIN ? Names.objection(control) : "this needs an admin key";
+        refusal = refusal.isEmpty() ? parts.replica().control(control) : refusal;
         if (!refusal.isEmpty()) {
             session.send(new NodeMessage.Rejected(control.call(), refusal));
         } else if (control instanceof NodeMessage.Revoke revoke) {
-            propose(session, new LogCommand.Revoke(session.link.identity(), revoke.key()), 0, applied -> done.run());
+            propose(
+                    session,
+                    new LogCommand.Revoke(session.link.identity(), revoke.key()),
+                    charge(session, NOTHING),
+                    applied -> {
+                        if (applied.refusal() == null) {
+                            done.run();
+                        } else {
+                            session.send(new NodeMessage.Rejected(
+                                    control.call(),
+                                    parts.group() + " holds its limit of " + Host.MAX_REVOKED + " revoked keys"));
+                        }
+                    });
         } else if (control instanceof NodeMessage.StartReading start) {
-            propose(session, new LogCommand.StartReading(start.stream(), start.after()), 0, applied -> done.run());
+            propose(
+                    session,
+                    new LogCommand.StartReading(start.stream(), start.after()),
+                    charge(session, NOTHING),
+                    applied -> done.run());
         } else if (control instanceof NodeMessage.ChangeMembers) {
             propose(
                     session,
                     new LogCommand.Note(session.link.identity(), "changed the members"),
-                    0,
+                    charge(session, NOTHING),
                     applied -> done.run());
         } else {
             done.run();
+        }
+    }
+
+    /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */
+    private void query(Session session, long call, DirectBuffer body) {
+        try {
+            reply(session, call, parts.host().machine().onQuery(body));
+        } catch (RuntimeException e) {
+            session.send(new NodeMessage.Rejected(call, "the query failed: " + e));
         }
     }
 
@@ -220,16 +253,26 @@ final class Requests {
 
     /** Refuses what need not enter the log. Returns whether the request goes on. */
     private boolean screen(Session session, String stream, long attempt, Epoch epoch) {
+        if (session.scope() != Scope.NODE && !Streams.isValidName(stream)) {
+            throw new MalformedException(
+                    "a stream's name is up to 64 lower-case letters, digits, dashes and underscores");
+        }
         // The cluster's own streams come only from its nodes.
-        boolean guest = session.scope() == Scope.PUBLISH
-                && parts.kind().equals("bus")
-                && !stream.matches("(results|trades)-\\d+");
+        boolean guest = session.scope() == Scope.PUBLISH && parts.kind().equals("bus") && BusCall.isGuestStream(stream);
         session.require(session.scope() == Scope.NODE || guest, "publish this stream to " + parts.group());
         NodeMessage.Refusal refusal = !parts.replica().isLeading()
                 ? NodeMessage.Refusal.NOT_LEADER
                 : !epoch.cluster().equals(parts.config().id())
                         ? NodeMessage.Refusal.OTHER_CLUSTER
-                        : !parts.host().machine().receives(stream) || (guest && pressure != Pressure.NONE)
+                        : !parts.host().machine().receives(stream)
+                                        || (guest
+                                                && (pressure != Pressure.NONE
+                                                        || !Guests.hasRoom(
+                                                                parts,
+                                                                stream,
+                                                                session.link
+                                                                        .identity()
+                                                                        .subject())))
                                 ? NodeMessage.Refusal.NOT_WANTED
                                 : null;
         if (refusal != null) {

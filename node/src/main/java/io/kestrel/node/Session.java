@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** One client's link to this node, and what is queued for it. */
@@ -18,7 +19,21 @@ final class Session {
     /** A client that reads nothing is dropped at this point. It is well above every window. */
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+    /** With this much waiting its link is not read, and with this much unanswered its frames wait. */
+    private static final int WINDOW_BYTES = 256 << 10;
+
+    private static final int WINDOW_FRAMES = 64;
+    private static final int MAX_CAUSE_CHARS = 1_000;
+
+    // What work is taken to cost the loop.
+    private static final long NS_PER_JOB = 5_000;
+    private static final long NS_PER_BYTE = 5;
+    private static final long NS_PER_REQUEST = 20_000;
+
+    private record Waiting(DirectBuffer frame, Consumer<DirectBuffer> handler) {}
+
     final Link link;
+    final Share share;
     final Map<Long, Feed> feeds = new LinkedHashMap<>();
     final Map<Long, AccountFeed> accountFeeds = new LinkedHashMap<>();
 
@@ -31,26 +46,114 @@ final class Session {
     /** Bytes of its batches, blocks and calls that are not yet answered. */
     long unansweredBytes;
 
-    private final Writer out;
+    long sentBytes;
 
-    Session(Link link, Writer out) {
+    private final Writer out;
+    private final Shares shares;
+    private final Deque<Waiting> frames = new ArrayDeque<>();
+    private final Deque<Runnable> queries = new ArrayDeque<>();
+    private long waitingBytes;
+    private boolean due;
+    private boolean paused;
+    private boolean closed;
+
+    Session(Link link, Writer out, Shares shares) {
         this.link = link;
         this.out = out;
+        this.shares = shares;
+        this.share = shares.of(link.identity());
+        share.sessions.add(this);
     }
 
     void send(NodeMessage message) {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
-            link.close();
-        } else {
-            link.send(NodeMessage.CODEC
-                    .write(message, out.clear(), link.version())
-                    .view());
+            close();
+            return;
         }
+        if (message instanceof NodeMessage.Rejected rejected && rejected.cause().length() > MAX_CAUSE_CHARS) {
+            // A cause may quote what the caller sent.
+            message = new NodeMessage.Rejected(rejected.call(), rejected.cause().substring(0, MAX_CAUSE_CHARS) + "...");
+        }
+        link.send(NodeMessage.CODEC.write(message, out.clear(), link.version()).view());
+        sentBytes += out.length();
+        share.onSent(out.length());
+    }
+
+    /** Has a frame handled in the key's own time. */
+    void defer(DirectBuffer frame, Consumer<DirectBuffer> handler) {
+        frames.add(new Waiting(Writer.copyOf(frame), handler));
+        waitingBytes += frame.capacity();
+        if (!paused && (frames.size() > WINDOW_FRAMES || waitingBytes > WINDOW_BYTES)) {
+            paused = true;
+            link.pauseReads(true);
+        }
+        queue();
+    }
+
+    /** Has a confirmed query answered in the key's own time. */
+    void deferQuery(Runnable answer) {
+        queries.add(answer);
+        queue();
+    }
+
+    /** Its requests will not be answered: it sends them again to the next leader. */
+    void forgetRequests() {
+        batches.clear();
+        queries.clear();
+        unansweredBytes = 0;
+    }
+
+    boolean canWork() {
+        return !queries.isEmpty() || frames.isEmpty() || unansweredBytes < WINDOW_BYTES;
+    }
+
+    /** Does one job, and returns an estimate of its cost. */
+    long work() {
+        long bytes = -sentBytes;
+        long unansweredBefore = unansweredBytes;
+        try {
+            if (!queries.isEmpty()) {
+                queries.remove().run();
+            } else if (!frames.isEmpty()) {
+                Waiting next = frames.remove();
+                waitingBytes -= next.frame.capacity();
+                bytes += next.frame.capacity();
+                next.handler.accept(next.frame);
+            }
+        } catch (RuntimeException e) {
+            link.fail(e);
+            close();
+        }
+        if (paused && frames.isEmpty()) {
+            paused = false;
+            link.pauseReads(false);
+        }
+        due = false;
+        queue();
+        return NS_PER_JOB
+                + (bytes + sentBytes) * NS_PER_BYTE
+                + (unansweredBytes > unansweredBefore ? NS_PER_REQUEST : 0);
+    }
+
+    long unreadBytes() {
+        return closed ? 0 : link.queuedBytes();
+    }
+
+    void close() {
+        closed = true;
+        frames.clear();
+        queries.clear();
+        link.close();
+    }
+
+    void onClosed() {
+        close();
+        share.sessions.remove(this);
     }
 
     void closeAsRevoked() {
         send(NodeMessage.Rejected.REVOKED);
-        link.close();
+        close();
     }
 
     Scope scope() {
@@ -61,6 +164,13 @@ final class Session {
     void require(boolean allowed, String what) {
         if (!allowed) {
             throw new MalformedException("a " + scope() + " key may not " + what);
+        }
+    }
+
+    private void queue() {
+        if (!due && !closed && !(frames.isEmpty() && queries.isEmpty())) {
+            due = true;
+            shares.onDue(this);
         }
     }
 }

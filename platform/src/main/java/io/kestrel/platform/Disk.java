@@ -54,7 +54,7 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
-    /** A file that is written in order. Up to 4 KiB after its end may be zeroed. */
+    /** A file that is written in order. The rest of its last block may be zeroed. */
     interface LogFile extends Closeable {
         /** Returns once the bytes are synced. */
         void append(ByteBuffer bytes) throws IOException;

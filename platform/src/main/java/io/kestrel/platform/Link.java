@@ -33,6 +33,17 @@ public interface Link {
     /** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
     void close();
 
+    /**
+     * Closes the link because handling one of its frames threw, as if {@link Listener#onFrame} had. A fault that must stop
+     * the process is thrown again: in the simulator, any but a {@link MalformedException}.
+     */
+    default void fail(RuntimeException fault) {
+        if (!(fault instanceof MalformedException)) {
+            throw fault;
+        }
+        close();
+    }
+
     /** Callbacks never run inside a call to the link or the network. */
     interface Listener {
         void onOpen(Link link);

@@ -32,8 +32,21 @@ public final class Buffers implements Outboxes {
 
     @Override
     public MessageBuffer named(String stream) {
-        return byName.computeIfAbsent(
-                stream, name -> new MessageBuffer(name, files, platform::log, pageBytes, ringBytes));
+        return named(stream, ringBytes);
+    }
+
+    @Override
+    public MessageBuffer lean(String stream) {
+        return named(stream, pageBytes);
+    }
+
+    private MessageBuffer named(String stream, long ring) {
+        MessageBuffer buffer = byName.get(stream);
+        if (buffer == null) {
+            buffer = new MessageBuffer(stream, files, platform::log, pageBytes, ring);
+            byName.put(stream, buffer);
+        }
+        return buffer;
     }
 
     public @Nullable MessageBuffer find(String stream) {
@@ -44,7 +57,7 @@ public final class Buffers implements Outboxes {
         return byName.values();
     }
 
-    /** Room on the disk, as of the last second or so. */
+    /** Room on the disk, as of the last tenth of a second or so. */
     public long freeBytes() {
         return freeBytes;
     }
@@ -71,7 +84,7 @@ public final class Buffers implements Outboxes {
         }
         if (!looking && nowNs - nextLookNs >= 0) {
             looking = true;
-            nextLookNs = nowNs + 1_000_000_000;
+            nextLookNs = nowNs + 100_000_000;
             files.freeBytes(bytes -> {
                 looking = false;
                 freeBytes = bytes;
@@ -115,7 +128,7 @@ public final class Buffers implements Outboxes {
                     buffer.sync(page, () -> busy = false);
                     return;
                 }
-                MessageBuffer.Hole hole = buffer.firstHole();
+                var hole = buffer.firstHole();
                 whole &= hole == null || hole.afterId() >= target.getValue();
             }
             if (whole) {

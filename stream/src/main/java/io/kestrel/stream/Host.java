@@ -7,6 +7,7 @@ import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,6 +18,9 @@ import org.agrona.DirectBuffer;
 
 /** Puts a {@link Machine} between its streams: fenced inlets before it, and message buffers after it. */
 public final class Host implements StateMachine {
+    /** Of keys other than traders'. The list is part of every digest. */
+    public static final int MAX_REVOKED = 8_192;
+
     /** Hears what each command did. */
     public interface Observer {
         void onApplied(long index, Applied applied);
@@ -28,6 +32,7 @@ public final class Host implements StateMachine {
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private Machine machine;
+    private long appliedIndex;
 
     public Host(Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
         this.buffers = buffers;
@@ -39,6 +44,10 @@ public final class Host implements StateMachine {
     /** The machine is replaced when a snapshot is installed, so do not keep it. */
     public Machine machine() {
         return machine;
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
     }
 
     /** A stream's inlet, for reading. One that was never fenced or appended to is at the start. */
@@ -59,12 +68,14 @@ public final class Host implements StateMachine {
     @Override
     public void apply(long index, long timeMs, DirectBuffer bytes) {
         LogCommand command = LogCommand.CODEC.decode(bytes);
+        appliedIndex = index;
         NodeMessage.Refusal refusal = null;
         DirectBuffer reply = null;
         if (command instanceof LogCommand.Submit submit) {
             machine.onSubmit(submit.batch(), timeMs);
         } else if (command instanceof LogCommand.Append append) {
-            Inlet inlet = open(append.stream());
+            // No append can succeed without a fence, so only a fence need make an inlet.
+            Inlet inlet = isBounded() ? inlet(append.stream()) : open(append.stream());
             refusal = inlet.admit(append.epoch());
             if (refusal == null) {
                 refusal = inlet.append(append.block(), machine, timeMs);
@@ -74,18 +85,26 @@ public final class Host implements StateMachine {
         } else if (command instanceof LogCommand.StartReading start && machine.mayPassOver(start.stream())) {
             open(start.stream()).passOver(start.after());
         } else if (command instanceof LogCommand.Fence fence) {
-            refusal = open(fence.stream()).fence(fence.epoch());
+            refusal = fence.guest().isEmpty() || machine.onGuest(fence.stream(), fence.guest())
+                    ? open(fence.stream()).fence(fence.epoch())
+                    : NodeMessage.Refusal.NOT_WANTED;
         } else if (command instanceof LogCommand.Trim trim) {
             trim(trim);
         } else if (command instanceof LogCommand.Call call) {
             reply = machine.onCommand(call.body(), timeMs);
         } else if (command instanceof LogCommand.StartEra start) {
+            start.published().forEach(this::goOnFrom);
             machine.startEra(start.era(), timeMs);
         } else if (command instanceof LogCommand.StartRules start
                 && start.version() > machine.rules().started()) {
             machine.startRules(start.version(), timeMs);
+            inlets.entrySet()
+                    .removeIf(inlet -> inlet.getValue().tail().id() == 0 && !machine.keepsFence(inlet.getKey()));
         } else if (command instanceof LogCommand.Revoke revoke) {
-            revoked.add(revoke.key());
+            if (!isBounded() || revoked.size() < MAX_REVOKED) {
+                revoked.add(revoke.key());
+            }
+            refusal = revoked.contains(revoke.key()) ? null : NodeMessage.Refusal.NOT_WANTED;
         } else if (command instanceof LogCommand.Skip skip
                 && open(skip.stream()).skipTo(skip.to())) {
             buffers.named(skip.stream()).skipTo(skip.to(), skip.to());
@@ -132,8 +151,12 @@ public final class Host implements StateMachine {
     public void restore(InputStream image) throws IOException {
         Positions positions = Positions.ENVELOPE.read(image);
         Machine restored = factory.apply(buffers);
-        restored.restore(image);
-        if (image.read() >= 0) {
+        PushbackInputStream body = new PushbackInputStream(image);
+        // A restore gives only a head to a group that is younger than the backup.
+        if (positions.startsGeneration() == 0 || hasMore(body)) {
+            restored.restore(body);
+        }
+        if (body.read() >= 0) {
             throw new IllegalStateException("the machine did not read its whole image");
         }
         if (positions.startsGeneration() > 0) {
@@ -158,6 +181,26 @@ public final class Host implements StateMachine {
                         .toList(),
                 List.copyOf(revoked),
                 0);
+    }
+
+    /** Under the first rules these tables had no capacities. */
+    private boolean isBounded() {
+        return machine.rules().started() >= 2;
+    }
+
+    private static boolean hasMore(PushbackInputStream in) throws IOException {
+        int next = in.read();
+        if (next >= 0) {
+            in.unread(next);
+        }
+        return next >= 0;
+    }
+
+    private void goOnFrom(NodeStatus.Input published) {
+        MessageBuffer buffer = buffers.named(published.name());
+        if (buffer.lastId() < published.tail().id()) {
+            buffer.skipTo(published.tail(), published.tail());
+        }
     }
 
     private Inlet open(String stream) {

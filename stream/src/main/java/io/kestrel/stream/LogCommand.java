@@ -5,16 +5,20 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** The commands in a group's log. */
 public sealed interface LogCommand {
     Codec<LogCommand> CODEC = Codec.of(LogCommand.class);
 
+    /** {@code guest} is the subject of a publish key, or empty for a node. */
     @Tag(1)
-    record Fence(String stream, Epoch epoch) implements LogCommand {}
+    record Fence(String stream, Epoch epoch, @Since(2) String guest) implements LogCommand {}
 
     /** A publisher's block. It counts only if its epoch is the fence's and it starts at the tail. */
     @Tag(2)
@@ -45,9 +49,17 @@ public sealed interface LogCommand {
     @Tag(16)
     record Skip(Identity by, String stream, Position to) implements LogCommand {}
 
-    /** An admission has been forced. Every leader of the era says so. */
+    /**
+     * Every leader says which era it is in. A forced admission starts a new one.
+     *
+     * @param published tails that receivers hold and lost entries had written; output that is behind goes on from them
+     */
     @Tag(29)
-    record StartEra(long era) implements LogCommand {}
+    record StartEra(long era, @Since(2) List<NodeStatus.Input> published) implements LogCommand {
+        public StartEra(long era) {
+            this(era, List.of());
+        }
+    }
 
     /** Starts a version of the machine's rules, unless it or a later one is in force. */
     @Tag(30)

@@ -20,6 +20,16 @@ public interface Machine {
     /** Whether this group takes a stream of this name. */
     boolean receives(String stream);
 
+    /** A publish key fences a stream. Returns false, having changed nothing, if it may not have that stream. */
+    default boolean onGuest(String stream, String subject) {
+        return false;
+    }
+
+    /** Whether a stream's fence is worth keeping although nothing was ever appended. Asked when new rules start. */
+    default boolean keepsFence(String stream) {
+        return true;
+    }
+
     /**
      * Takes the next messages of an input stream, each exactly once.
      *

@@ -305,8 +305,11 @@ public final class Session {
                 end(Outcome.FENCED);
             }
         } else if (delivery == null && loginSent) {
-            if (logon.resume() && logon.lastReport() > report.lastReport) {
-                close(CloseCause.AHEAD, "the last report is " + report.lastReport + ", not " + logon.lastReport());
+            ReportCursor held = port.resolve(
+                    new ReportCursor(logon.lastReport(), logon.streamId()),
+                    new ReportCursor(report.lastReport, streamId));
+            if (logon.resume() && held.lastReport() > report.lastReport) {
+                close(CloseCause.AHEAD, "the last report is " + report.lastReport + ", not " + held.lastReport());
                 return;
             }
             OmsGroup home = requireNonNull(group);
@@ -314,9 +317,9 @@ public final class Session {
             lastRequest = report.lastRequest;
             lane = home.submitter.lane(number, port, sessions.shareOf(account));
             delivery = new Delivery(sessions, home, this, port, report.lastReport, streamId);
-            boolean missedSome = logon.resume() && logon.lastReport() < report.lastReport;
-            long fromId = missedSome ? Math.min(logon.streamId(), streamId) : streamId;
-            ReportCursor asked = new ReportCursor(missedSome ? logon.lastReport() : report.lastReport, fromId);
+            boolean missedSome = logon.resume() && held.lastReport() < report.lastReport;
+            long fromId = missedSome ? Math.min(held.streamId(), streamId) : streamId;
+            ReportCursor asked = new ReportCursor(missedSome ? held.lastReport() : report.lastReport, fromId);
             port.onLoggedOn(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, fromId), asked);
         }
     }

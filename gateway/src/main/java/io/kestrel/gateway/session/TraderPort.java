@@ -6,6 +6,11 @@ import io.kestrel.protocol.TraderMessage;
 
 /** What a session needs of a wire format. No call may close the session. */
 public interface TraderPort {
+    /** What the cursor of a logon stands for, given the account's latest. A format may have shortened its numbers. */
+    default ReportCursor resolve(ReportCursor given, ReportCursor latest) {
+        return given;
+    }
+
     /**
      * The account's older connections are fenced, and requests may be submitted. Reports wait for
      * {@link Session#sendReportsAfter}.

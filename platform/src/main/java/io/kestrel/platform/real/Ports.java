@@ -1,20 +1,18 @@
 package io.kestrel.platform.real;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.platform.Address;
 import io.netty.channel.ChannelException;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.NativeInetAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * but would let a second cluster bind the same port and take half of the connections.
  */
 final class Ports {
-    /** Descriptors kept from peers, because a node that cannot open a segment stops. */
-    private static final int RESERVED_FILES = 512;
-
-    /** Connections beyond the limit that may wait to be told so. Any more are closed at once. */
-    private static final int MAX_REFUSING = 64;
-
     private static final int BACKLOG = 65_535;
 
     /** Accepting is cheap, and a full listen queue costs whoever it drops a second. */
@@ -35,15 +27,30 @@ final class Ports {
 
     private static final long RETRY_ACCEPT_MS = 100;
 
-    /** Takes a new connection on its own loop, with the reason to refuse it if there is one. */
+    /** Takes a new connection on its own loop. */
     interface Taker {
-        void take(int fd, InetSocketAddress peer, @Nullable String refusal);
+        void take(int fd, InetSocketAddress peer);
     }
 
     private record Sharer(EventLoop loop, Taker taker) {}
 
     private final Map<Address, Port> ports = new HashMap<>();
-    private final AtomicInteger connections = new AtomicInteger();
+    private final Supplier<Admissions> makeAdmissions;
+    private @Nullable Admissions admissions;
+
+    Ports() {
+        this(Admissions::ofThisProcess);
+    }
+
+    Ports(Supplier<Admissions> makeAdmissions) {
+        this.makeAdmissions = makeAdmissions;
+    }
+
+    /** Made late, since a client has no use for it and should start quickly. */
+    synchronized Admissions admissions() {
+        admissions = admissions != null ? admissions : makeAdmissions.get();
+        return admissions;
+    }
 
     synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker) {
         Port port = ports.get(address);
@@ -58,11 +65,6 @@ final class Ports {
         ports.values().removeIf(port -> port.owner.equals(loop));
         ports.values()
                 .forEach(port -> port.sharers.removeIf(sharer -> sharer.loop().equals(loop)));
-    }
-
-    /** An accepted connection has been closed. */
-    void onClosed() {
-        connections.decrementAndGet();
     }
 
     private Port bind(Address address, Tls tls, EventLoop loop) {
@@ -85,16 +87,10 @@ final class Ports {
         return new UncheckedIOException(message, new IOException(message));
     }
 
-    private static long connectionLimit() {
-        long files =
-                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
-        return Math.max(files / 2, files - RESERVED_FILES);
-    }
-
     private final class Port extends TcpSocket {
         private final EventLoop owner;
         private final List<Sharer> sharers = new CopyOnWriteArrayList<>();
-        private final long limit = connectionLimit();
+        private final Admissions counts = admissions();
 
         /** A length, and then an address and port of either family. */
         private final byte[] peerBytes = new byte[26];
@@ -137,15 +133,12 @@ final class Ports {
         }
 
         private void deal(int accepted, InetSocketAddress peer) throws IOException {
-            if (connections.get() >= limit + MAX_REFUSING || !owner.isRunning()) {
+            if (!owner.isRunning() || !counts.accept()) {
                 new FileDescriptor(accepted).close();
                 return;
             }
-            String refusal = connections.incrementAndGet() > limit
-                    ? "busy: the server has its limit of " + limit + " connections"
-                    : null;
             Sharer sharer = nextSharer();
-            sharer.loop().execute(() -> sharer.taker().take(accepted, peer, refusal));
+            sharer.loop().execute(() -> sharer.taker().take(accepted, peer));
         }
 
         private Sharer nextSharer() {

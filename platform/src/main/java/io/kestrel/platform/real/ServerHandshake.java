@@ -23,18 +23,26 @@ final class ServerHandshake implements Handshake {
         String objection(Scope scope);
     }
 
+    /** Takes in a key that has been proven, or says why there is no room for it. */
+    interface Room {
+        @Nullable
+        String admit(Identity key);
+    }
+
     private final Keys keys;
     private final Tools tools;
     private final Gate gate;
+    private final Room room;
     private @Nullable Identity claimed;
     private byte[] hello = {};
     private byte[] challenge = {};
     private int version;
 
-    ServerHandshake(Keys keys, Tools tools, Gate gate) {
+    ServerHandshake(Keys keys, Tools tools, Gate gate, Room room) {
         this.keys = keys;
         this.tools = tools;
         this.gate = gate;
+        this.room = room;
     }
 
     @Override
@@ -46,6 +54,10 @@ final class ServerHandshake implements Handshake {
         byte[] secret = Keys.secretOf(keys.issue(claimed));
         if (!MessageDigest.isEqual(tools.signed(PROOF, secret, hello, challenge), Handshake.bytesOf(frame))) {
             throw Keys.wrongKey(claimed);
+        }
+        String objection = room.admit(claimed);
+        if (objection != null) {
+            throw new MalformedException(objection);
         }
         out.accept(tools.signed(WELCOME, secret, hello, challenge));
         return claimed;

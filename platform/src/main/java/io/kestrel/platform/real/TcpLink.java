@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Scope;
 import io.netty.channel.ChannelException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -25,10 +27,12 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
 
     private static final long LINGER_MS = 2_000;
 
+    /** Nothing that a read key may ask is long. */
+    private static final int MAX_READERS_FRAME_BYTES = 16 << 10;
+
     private final TcpNetwork network;
     private final EventLoop loop;
 
-    private final int maxFrameBytes;
     private final Link.Listener listener;
     private final String peer;
     private final FrameReader reader;
@@ -36,6 +40,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
     private @Nullable Future<?> deadline;
+    private int maxFrameBytes;
     private int version;
     private boolean dialled;
     private boolean known;
@@ -84,10 +89,12 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public void send(DirectBuffer frame, int offset, int length) {
         if (length > MAX_FRAME_BYTES) {
-            throw new IllegalArgumentException(
-                    "a frame of " + length + " bytes is over the limit of " + MAX_FRAME_BYTES);
-        }
-        if (open) {
+            String cause = "a frame of " + length + " bytes is over the limit of " + MAX_FRAME_BYTES;
+            if (dialled) {
+                throw new IllegalArgumentException(cause);
+            }
+            refuse("cannot answer: " + cause);
+        } else if (open) {
             write(frame, offset, length);
         }
     }
@@ -120,6 +127,19 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
             closeGently("closed by this end");
         } else {
             abort("closed by this end");
+        }
+    }
+
+    /** What a node or a server sends is part of the cluster's own work, where a fault must not be passed over. */
+    @Override
+    public void fail(RuntimeException fault) {
+        if (fault instanceof MalformedException) {
+            refuse(String.valueOf(fault.getMessage()));
+        } else if (isOutsider()) {
+            refuse("it caused " + fault + " at "
+                    + Arrays.stream(fault.getStackTrace()).limit(5).toList());
+        } else {
+            throw fault;
         }
     }
 
@@ -159,9 +179,14 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     public void onBytes(ByteBuffer bytes) {
         try {
             reader.read(bytes);
-        } catch (MalformedException e) {
-            refuse(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            fail(e);
         }
+    }
+
+    @Override
+    public boolean isOutsider() {
+        return !dialled && (identity == null || identity.scope() != Scope.NODE);
     }
 
     @Override
@@ -176,7 +201,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     public void onEnd(@Nullable IOException failure) {
         String tlsFailure = failure == null ? null : Tls.explain(failure);
         if (tlsFailure != null && !known && !closed) {
-            loop.log("closing the link with " + peer + ": " + tlsFailure);
+            network.logPeer("closing the link with " + peer + ": " + tlsFailure);
         }
         if (failure == null) {
             abort("closed by " + peer);
@@ -192,7 +217,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         end("closed by this end");
         reader.release();
         if (!dialled) {
-            network.onAcceptedClosed();
+            network.onAcceptedClosed(this, identity);
         }
     }
 
@@ -216,6 +241,9 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         if (proven != null) {
             identity = proven;
             version = handshake.version();
+            if (!dialled && proven.scope() == Scope.READ) {
+                maxFrameBytes = Math.min(maxFrameBytes, MAX_READERS_FRAME_BYTES);
+            }
             handshake = null;
             known = true;
             open = true;
@@ -241,7 +269,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
             handshake.refuse(cause, this::write);
         }
         if (open || !known) {
-            loop.log("closing the link with " + this + ": " + cause);
+            network.logPeer("closing the link with " + this + ": " + cause);
         }
         closeGently(cause);
     }

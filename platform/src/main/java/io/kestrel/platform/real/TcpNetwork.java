@@ -3,6 +3,8 @@ package io.kestrel.platform.real;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Allowance;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
@@ -13,12 +15,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one loop. */
 final class TcpNetwork implements Network {
     private static final int ACCEPTED_PER_TURN = 12;
+    private static final long PEER_EVENT_NS = 1_000_000_000;
+    private static final int MAX_EVENT_CHARS = 1_000;
 
     private final EventLoop loop;
     private final io.netty.channel.EventLoop io;
@@ -29,6 +35,12 @@ final class TcpNetwork implements Network {
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
 
+    private final Allowance peerEvents = new Allowance(System.nanoTime(), 100 * PEER_EVENT_NS, PEER_EVENT_NS);
+
+    /** Accepted links that have yet to prove a key, oldest first. */
+    private final Set<TcpLink> strangers = new LinkedHashSet<>();
+
+    private long unloggedEvents;
     private @Nullable Inet4Address loopbackSource;
 
     TcpNetwork(EventLoop loop, io.netty.channel.EventLoop io, EventLoop.Host host) {
@@ -41,12 +53,7 @@ final class TcpNetwork implements Network {
     public void listen(Address address, int maxFrameBytes, Link.Listener listener) {
         requireLoop();
         Keys keys = requireNonNull(host.keys(), "a client's loop cannot listen");
-        host.ports()
-                .join(
-                        address,
-                        host.tls(),
-                        loop,
-                        (fd, peer, refusal) -> accept(fd, peer, keys, refusal, maxFrameBytes, listener));
+        host.ports().join(address, host.tls(), loop, (fd, peer) -> accept(fd, peer, keys, maxFrameBytes, listener));
     }
 
     @Override
@@ -81,8 +88,22 @@ final class TcpNetwork implements Network {
         return scratch;
     }
 
-    void onAcceptedClosed() {
-        host.ports().onClosed();
+    /** {@code key} is null if it was never admitted. */
+    void onAcceptedClosed(TcpLink link, @Nullable Identity key) {
+        strangers.remove(link);
+        host.ports().admissions().onClosed(key);
+    }
+
+    /** Logs what a peer has caused, but not so often or at such length that a peer could fill the disk. */
+    void logPeer(String event) {
+        if (peerEvents.isSpent(loop.nanoTime())) {
+            unloggedEvents++;
+            return;
+        }
+        peerEvents.spend(loop.nanoTime(), PEER_EVENT_NS);
+        loop.log(event.substring(0, Math.min(event.length(), MAX_EVENT_CHARS))
+                + (unloggedEvents > 0 ? " (and " + unloggedEvents + " such events were not logged)" : ""));
+        unloggedEvents = 0;
     }
 
     long handshakeMs() {
@@ -138,21 +159,25 @@ final class TcpNetwork implements Network {
                 () -> host.tls().isRequiredFor(to) ? host.tls().client(address) : null);
     }
 
-    private void accept(
-            int fd,
-            InetSocketAddress peer,
-            Keys keys,
-            @Nullable String refusal,
-            int maxFrameBytes,
-            Link.Listener listener) {
+    private void accept(int fd, InetSocketAddress peer, Keys keys, int maxFrameBytes, Link.Listener listener) {
 
+        while (!strangers.isEmpty() && host.ports().admissions().isCrowded()) {
+            strangers.iterator().next().abort("a newer connection has taken its place");
+        }
         TcpLink link = new TcpLink(this, loop, maxFrameBytes, listener, NetUtil.toSocketAddressString(peer));
         Wire wire = link.attach(fd);
+        strangers.add(link);
         link.accept(new ServerHandshake(
-                keys,
-                tools,
-                scope -> refusal != null ? refusal : host.tls().objection(peer, wire.encryption(), scope)));
+                keys, tools, scope -> host.tls().objection(peer, wire.encryption(), scope), key -> admit(link, key)));
         wire.serve(host.tls());
+    }
+
+    private @Nullable String admit(TcpLink link, Identity key) {
+        String objection = host.ports().admissions().admit(key);
+        if (objection == null) {
+            strangers.remove(link);
+        }
+        return objection;
     }
 
     private void requireLoop() {

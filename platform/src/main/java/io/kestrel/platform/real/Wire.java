@@ -15,6 +15,9 @@ final class Wire extends TcpSocket {
     /** So few reads a turn keep a flooding peer from delaying the duty cycles. */
     private static final int READS_PER_TURN = 4;
 
+    /** One read of this size is all that a client gets in a turn. It is a few thousand orders, and two TLS records. */
+    private static final int OUTSIDERS_READ_BYTES = 34 << 10;
+
     /** Encrypting further ahead of the socket would only delay the first bytes. */
     private static final int SEALED_BYTES = 128 << 10;
 
@@ -23,6 +26,9 @@ final class Wire extends TcpSocket {
         void onConnected();
 
         void onBytes(ByteBuffer bytes);
+
+        /** Whether the peer has dialled this end, and has not proven itself a node. */
+        boolean isOutsider();
 
         /** Something is to be sent, at the end of the turn. */
         void wantFlush();
@@ -144,7 +150,10 @@ final class Wire extends TcpSocket {
         if (encryption != null) {
             encryption.resume(received);
         }
-        int count = recvAddress(scratch.receivedAddress, received.position(), received.limit());
+        int limit = owner.isOutsider()
+                ? Math.min(received.limit(), received.position() + OUTSIDERS_READ_BYTES)
+                : received.limit();
+        int count = recvAddress(scratch.receivedAddress, received.position(), limit);
         if (count < 0) {
             owner.onEnd(null);
             return false;

@@ -83,7 +83,7 @@ class EventLoopTest {
                 throw bug;
             }
         });
-        Recorder client = net.connect(TRADER);
+        Recorder client = net.connect(Loopback.NODE);
         Link link = client.awaitOpen();
         net.client.execute(() -> link.send(new UnsafeBuffer(new byte[1])));
 

@@ -19,6 +19,8 @@ final class Loopback implements AutoCloseable {
     static final Keys KEYS = new Keys("0123456789abcdef0123456789abcdef");
     static final Key TRADER = KEYS.issue(new Identity(Scope.TRADE, "42", 1));
 
+    static final Key NODE = KEYS.issue(new Identity(Scope.NODE, "oms-1-a", 1));
+
     private final Socket reservation = new Socket();
     final Address address = reservePort();
     final List<String> log = new CopyOnWriteArrayList<>();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Scope;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +62,7 @@ class ServerProcessTest {
 
     @Test
     void anEscapedExceptionIsLoggedAndHaltsTheProcess() throws InterruptedException {
-        Link link = net.connect(Loopback.TRADER).awaitOpen();
+        Link link = net.connect(Loopback.NODE).awaitOpen();
         net.client.execute(() -> link.send(new UnsafeBuffer(new byte[1])));
         assertThat(child.waitFor()).isEqualTo(1);
         assertThat(output.lines())
@@ -70,7 +72,8 @@ class ServerProcessTest {
     @Test
     void connectionsBeyondTheLimitAreToldSo() {
         for (int i = 0; i < OPEN_FILES / 2; i++) {
-            net.connect(Loopback.TRADER).awaitOpen();
+            net.connect(Loopback.KEYS.issue(new Identity(Scope.TRADE, "1" + i, 1)))
+                    .awaitOpen();
         }
         assertThat(net.connect(Loopback.TRADER).awaitClose())
                 .isEqualTo("refused: busy: the server has its limit of 200 connections");

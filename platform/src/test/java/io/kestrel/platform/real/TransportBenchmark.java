@@ -137,11 +137,11 @@ final class TransportBenchmark {
             @Override
             public void onClose(Link link, String cause) {
                 super.onClose(link, cause);
-                net.client.network().connect(net.address, Loopback.TRADER, this);
+                net.client.network().connect(net.address, Loopback.NODE, this);
             }
         };
         for (int i = 0; i < LINKS; i++) {
-            net.client.execute(() -> net.client.network().connect(net.address, Loopback.TRADER, persistent));
+            net.client.execute(() -> net.client.network().connect(net.address, Loopback.NODE, persistent));
         }
         opened.await();
         double seconds = (System.nanoTime() - startNs) / 1e9;

@@ -1,0 +1,81 @@
+package io.kestrel.platform.real;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.kestrel.platform.Identity;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the connections that a process has accepted, so that neither one key nor the strangers, who have yet to prove
+ * one, can take all of its descriptors. Any loop may use it.
+ */
+final class Admissions {
+    /** Descriptors kept from peers, because a node that cannot open a segment stops. */
+    private static final int RESERVED_FILES = 512;
+
+    /** Strangers that fit beyond the limit, so that they can be told that it is reached. */
+    private static final int LEAST_STRANGERS = 64;
+
+    private static final int MOST_STRANGERS = 65_536;
+
+    private final long limit;
+    private final Map<Identity, Integer> byKey = new HashMap<>();
+    private int proven;
+    private int strangers;
+
+    Admissions(long limit) {
+        this.limit = limit;
+    }
+
+    static Admissions ofThisProcess() {
+        long files =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        return new Admissions(Math.max(files / 2, files - RESERVED_FILES));
+    }
+
+    /** Counts a new stranger, unless so many have come at once that the loops have yet to make room. */
+    synchronized boolean accept() {
+        boolean fits = proven + strangers < limit + 2 * LEAST_STRANGERS;
+        strangers += fits ? 1 : 0;
+        return fits;
+    }
+
+    /** Whether an older stranger should make way for a newer one. */
+    synchronized boolean isCrowded() {
+        return strangers > Math.max(LEAST_STRANGERS, Math.min(MOST_STRANGERS, Math.min(limit / 4, limit - proven)));
+    }
+
+    /** A stranger has proven a key. Counts it as that key's, or returns why it must go. */
+    synchronized @Nullable String admit(Identity key) {
+        if (proven >= limit) {
+            return "busy: the server has its limit of " + limit + " connections";
+        }
+        if (byKey.getOrDefault(key, 0) >= shareOf(key)) {
+            return "busy: this key has its limit of " + shareOf(key) + " connections here";
+        }
+        byKey.merge(key, 1, Integer::sum);
+        proven++;
+        strangers--;
+        return null;
+    }
+
+    /** {@code key} is null for a stranger. */
+    synchronized void onClosed(@Nullable Identity key) {
+        if (key == null) {
+            strangers--;
+        } else {
+            proven--;
+            byKey.computeIfPresent(key, (same, count) -> count > 1 ? count - 1 : null);
+        }
+    }
+
+    private long shareOf(Identity key) {
+        return switch (key.scope()) {
+            case NODE -> limit;
+            case READ, ADMIN -> Math.min(256, limit / 4);
+            default -> Math.min(64, limit / 4);
+        };
+    }
+}
