@@ -39,6 +39,7 @@ final class ReplicaProcess {
         EventLoop loop = start.loop();
         String name = start.node().name();
         SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
+        witness.keep(loop::log);
         if (config.kafka().isEmpty()) {
             return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness));
         }

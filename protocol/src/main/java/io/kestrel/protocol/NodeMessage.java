@@ -116,9 +116,18 @@ public sealed interface NodeMessage {
     @Tag(43)
     record Unsubscribe(long subscription) implements NodeMessage {}
 
-    /** Ends a subscription. The node holds the IDs after {@code trimmedId}, through {@code lastId}. */
+    /** Ends a subscription. The node holds the IDs after {@code trimmedId}, through {@code lastId}, less the holes. */
     @Tag(44)
-    record Unavailable(long subscription, Absence cause, long trimmedId, long lastId) implements NodeMessage {}
+    record Unavailable(
+            long subscription,
+            Absence cause,
+            long trimmedId,
+            long lastId,
+            @Since(2) List<Hole> holes) implements NodeMessage {
+        public Unavailable(long subscription, Absence cause, long trimmedId, long lastId) {
+            this(subscription, cause, trimmedId, lastId, List.of());
+        }
+    }
 
     /** A command goes through the log. A query changes nothing, and sees all that was committed before it was sent. */
     @Tag(45)
@@ -168,6 +177,10 @@ public sealed interface NodeMessage {
     /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
     @Tag(53)
     record ForceAdmission(long call) implements Control {}
+
+    /** Precedes a forced admission that gives up published changes: if this node leads, they keep their IDs. */
+    @Tag(99)
+    record GoOnFrom(long call, List<NodeStatus.Input> published) implements Upkeep {}
 
     /** Has this group's nodes refuse a read, publish or admin key from now on. Answered once committed. */
     @Tag(54)

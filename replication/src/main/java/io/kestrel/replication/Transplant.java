@@ -36,10 +36,15 @@ public final class Transplant {
         return SnapshotFile.open(snapshot).image();
     }
 
+    /** The stamp of the member that a folder belongs to; empty if it has none. */
+    public static String ownerOf(Disk dataFolder) throws IOException {
+        Ballot ballot = Ballot.read(dataFolder);
+        return ballot == null ? "" : ballot.owner();
+    }
+
     /** Whether a folder already holds this very member. */
     public static boolean isFounded(Settings settings, Disk dataFolder) throws IOException {
-        Ballot ballot = Ballot.read(dataFolder);
-        return ballot != null && ballot.owner().equals(settings.nodeStamp());
+        return ownerOf(dataFolder).equals(settings.nodeStamp());
     }
 
     /**
