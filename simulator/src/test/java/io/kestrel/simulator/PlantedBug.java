@@ -43,7 +43,7 @@ enum PlantedBug {
             () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
     DIVERGED_NODE_LEADS(
             "replication/Leader",
-            "replica.agreement.confirmedIndex() >= firstIndex && !replica.agreement.isDisputed()",
+            "endorsed && !replica.agreement.isDisputed()",
             "replica.applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
     TRIM_FORGOTTEN_AT_A_RESTART(
