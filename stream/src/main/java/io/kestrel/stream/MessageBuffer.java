@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Hole;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -21,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * damaged segment leaves a hole, which a {@link Repairer} fills from a peer.
  */
 public final class MessageBuffer implements Outbox {
-    /** IDs after {@code afterId}, through {@code lastId}, that this node should hold and does not. */
-    record Hole(long afterId, long lastId) {}
-
     private final String name;
     private final SegmentFiles files;
     private final Consumer<String> log;
@@ -203,22 +203,30 @@ public final class MessageBuffer implements Outbox {
         keep(block.copy(), null);
     }
 
+    /** In the order of their IDs. Damage on disk is a hole only once a read has met it. */
+    List<Hole> holes() {
+        if (!mayHaveHoles) {
+            return List.of();
+        }
+        List<Hole> holes = new ArrayList<>();
+        long held = trimmedId();
+        for (Page page : pages.values()) {
+            if (page.afterId > held) {
+                holes.add(new Hole(held, page.afterId));
+            }
+            held = page.lastId;
+        }
+        if (held < openAfter.id()) {
+            holes.add(new Hole(held, openAfter.id()));
+        }
+        mayHaveHoles = !holes.isEmpty();
+        return holes;
+    }
+
     @Nullable
     Hole firstHole() {
-        if (mayHaveHoles) {
-            long held = trimmedId();
-            for (Page page : pages.values()) {
-                if (page.afterId > held) {
-                    return new Hole(held, page.afterId);
-                }
-                held = page.lastId;
-            }
-            if (held < openAfter.id()) {
-                return new Hole(held, openAfter.id());
-            }
-            mayHaveHoles = false;
-        }
-        return null;
+        List<Hole> holes = holes();
+        return holes.isEmpty() ? null : holes.get(0);
     }
 
     /** Ends the open page, so that it can be written. */

@@ -6,6 +6,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Hole;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import java.util.HashMap;
@@ -68,7 +69,7 @@ public final class Repairer implements Link.Listener {
         List<Member> members = damaged.isEmpty() ? List.of() : peers.get();
         if (!members.isEmpty()) {
             buffer = damaged.get(platform.random().nextInt(damaged.size()));
-            MessageBuffer.Hole hole = requireNonNull(buffer.firstHole());
+            Hole hole = requireNonNull(buffer.firstHole());
             fetchedId = hole.afterId();
             lastId = hole.lastId();
             fetchedBytes = 0;
