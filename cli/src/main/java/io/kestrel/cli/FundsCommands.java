@@ -8,6 +8,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -40,6 +41,13 @@ final class FundsCommands {
                 description = "Your reference. The same one is applied once, however often it is sent.")
         private String id;
 
+        @Option(
+                names = "--issued",
+                paramLabel = "TIME",
+                description = "When the ID was made, such as 2027-01-06T09:30:00Z; the same in every retry. "
+                        + "It keeps a new ID from being mistaken for one of many millions of old ones.")
+        private Instant issued = Instant.EPOCH;
+
         void move(Cluster cluster, int sign) {
             if (amount < 1) {
                 throw new IllegalArgumentException("--amount must be above 0, not " + amount);
@@ -47,7 +55,7 @@ final class FundsCommands {
             var movement = new OmsChange.Movement(account, asset, sign * amount);
             boolean repeated = cluster.venue()
                     .holderOf(account)
-                    .change(new OmsChange.Transfer(id, List.of(movement)))
+                    .change(new OmsChange.Transfer(id, List.of(movement), issued.toEpochMilli()))
                     .repeated();
             System.out.println(repeated ? "already done" : "done");
         }

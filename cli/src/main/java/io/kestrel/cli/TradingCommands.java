@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.TradingState;
@@ -47,6 +48,22 @@ final class TradingCommands {
         @Override
         void run(Cluster cluster) {
             set(cluster, TradingState.OPEN);
+        }
+    }
+
+    @Command(name = "clear-alarm", description = "End the alarm for results that contradicted a group's orders.")
+    static final class ClearAlarm extends ClusterCommand {
+        @Override
+        void run(Cluster cluster) {
+            long cleared = 0;
+            for (OmsClient group : cluster.venue().groups()) {
+                long strays = group.venue().strayResults();
+                if (strays > 0) {
+                    group.change(new OmsChange.ClearAlarm(strays));
+                    cleared += strays;
+                }
+            }
+            System.out.println("cleared " + cleared + " contradictions");
         }
     }
 

@@ -59,6 +59,17 @@ public final class OmsClient {
         return all;
     }
 
+    /** Every revoked key, oldest first. */
+    public List<Identity> revocations() {
+        List<Identity> keys = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            OmsReply.Revocations page = query(new OmsCall.GetRevocations(keys.size()), OmsReply.Revocations.class);
+            keys.addAll(page.keys());
+            more = page.more();
+        }
+        return keys;
+    }
+
     /** Visits every page. Pages are read at different moments, so they add up only while nothing trades. */
     public void balances(OmsCall.GetBalances range, Consumer<OmsReply.Balance> visitor) {
         for (OmsCall.GetBalances next = range; ; ) {

@@ -46,34 +46,29 @@ final class Administration {
 
     OmsReply onChange(OmsCall.Admin call, long timeMs) {
         Optional<OmsReply> earlier =
-                call.change() instanceof Transfer transfer ? treasury.earlierReply(transfer) : Optional.empty();
+                call.change() instanceof Transfer transfer ? treasury.keys().earlierReply(transfer) : Optional.empty();
         if (earlier.isPresent()) {
             return earlier.get();
         }
         String action = AuditText.of(call.change());
         try {
-            List<Change.Event> effects = apply(call.change());
-            publish(audit(timeMs, call.by(), action, ""), effects);
+            List<Change.Event> effects = apply(call.change(), timeMs);
+            publish(state.auditTrail.add(timeMs, call.by(), action, ""), effects);
             return new OmsReply.Done(false);
         } catch (RefusedException e) {
-            return new OmsReply.Failed(audit(timeMs, call.by(), action, requireNonNull(e.getMessage()))
+            return new OmsReply.Failed(state.auditTrail
+                    .add(timeMs, call.by(), action, requireNonNull(e.getMessage()))
                     .error());
         }
     }
 
     void onForcedAdmission(long timeMs) {
-        AuditEntry entry = audit(
+        AuditEntry entry = state.auditTrail.add(
                 timeMs,
                 new Identity(Scope.NODE, "force-admission", 1),
                 "went on from a forced member: changes made after the entry before this one may have been lost",
                 "");
         publish(entry, List.of());
-    }
-
-    private AuditEntry audit(long timeMs, Identity by, String action, String error) {
-        AuditEntry entry = new AuditEntry(state.auditTrail.size() + 1L, timeMs, by, action, error);
-        state.auditTrail.add(entry);
-        return entry;
     }
 
     private void publish(AuditEntry entry, List<Change.Event> effects) {
@@ -83,9 +78,9 @@ final class Administration {
     }
 
     /** Returns what a ledger needs to know of it. */
-    private List<Change.Event> apply(OmsChange change) {
+    private List<Change.Event> apply(OmsChange change, long timeMs) {
         if (change instanceof Transfer transfer) {
-            return treasury.transfer(transfer);
+            return treasury.transfer(transfer, timeMs);
         } else if (change instanceof ListInstruments list) {
             return openingStreams(new ListingDraft(state).list(list.instruments()));
         } else if (change instanceof OmsChange.CopyListings copy) {
@@ -108,6 +103,12 @@ final class Administration {
     private void applySetting(OmsChange change) {
         if (change instanceof SetSupplyCap supply) {
             treasury.setSupplyCap(supply.cap());
+        } else if (change instanceof OmsChange.ClearAlarm clear) {
+            long strays = state.venue.get(Venue.STRAY_RESULTS);
+            refuseIf(
+                    strays > clear.strayResults(),
+                    "there are now " + strays + " contradictions, not " + clear.strayResults());
+            state.venue.set(Venue.STRAY_RESULTS, 0);
         } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {
@@ -116,6 +117,9 @@ final class Administration {
             stop(stop);
         } else if (change instanceof SetLimits limits) {
             setLimits(limits);
+        } else if (change instanceof OmsChange.SetCapacity set) {
+            refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
+            state.capacities.set(set.table(), set.rows(), set.ignoreMemory());
         } else {
             int version = ((SetRules) change).version();
             refuseIf(
@@ -180,6 +184,9 @@ final class Administration {
         refuseIf(
                 trades && !ACCOUNT_NUMBER.matcher(key.subject()).matches(),
                 "a trade key's subject is an account number");
+        if (!state.revocations.contains(key)) {
+            RecordShare.REVOCATIONS.refuseBeyond(state.revocations.bytes(), state, "revoked keys");
+        }
         state.revocations.add(key);
         if (trades) {
             sessions.onKeyRevoked(Integer.parseInt(key.subject()), key.serial());
@@ -188,6 +195,7 @@ final class Administration {
 
     private int slotOf(int account) {
         refuseIf(!state.accounts.isPlaced(account), "account " + account + " is not in this group");
+        new Occupancy(state).requireRoomForAccount(account);
         return state.accounts.open(account);
     }
 }

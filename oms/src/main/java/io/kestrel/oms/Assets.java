@@ -59,7 +59,7 @@ final class Assets {
         }
     }
 
-    long bytes() {
-        return definitions.bytes() + (long) Long.BYTES * limit();
+    int definitions() {
+        return definitions.size();
     }
 }

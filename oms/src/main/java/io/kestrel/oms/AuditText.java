@@ -61,6 +61,8 @@ final class AuditText {
         } else if (change instanceof OmsChange.CopyListings copy) {
             return "copy " + copy.assets().size() + " assets and "
                     + copy.listings().size() + " instruments from the first group";
+        } else if (change instanceof OmsChange.ClearAlarm clear) {
+            return "clear the alarm for " + clear.strayResults() + " contradictions";
         } else if (change instanceof AddAccounts add) {
             AccountRange range = add.accounts();
             return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();
@@ -73,6 +75,9 @@ final class AuditText {
         } else if (change instanceof SetLimits limits) {
             return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
                     + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";
+        } else if (change instanceof OmsChange.SetCapacity set) {
+            return "set the capacity of " + set.table().label() + " to " + (set.rows() == 0 ? "what fits" : set.rows())
+                    + (set.ignoreMemory() ? ", whatever the memory" : "");
         } else if (change instanceof Revoke revoke) {
             return "revoke " + label(revoke.key().scope()) + " key "
                     + revoke.key().serial() + " of " + revoke.key().subject();

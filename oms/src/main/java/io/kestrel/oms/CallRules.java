@@ -46,6 +46,10 @@ final class CallRules {
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {
             return "there is no matching group " + set.matchingGroup();
         }
+        if (call instanceof OmsCall.SetMemory set
+                && (set.stateBytes() | set.matchingOrders() | set.matchingGroups()) < 0) {
+            return "an amount of memory is negative";
+        }
         return "";
     }
 

@@ -33,6 +33,10 @@ final class ListingDraft {
     /** As long as a tick times a lot can be. */
     private static final Pattern UNIT = Pattern.compile("(?=.*[1-9])[0-9]{1,36}(\\.[0-9]{1,36})?");
 
+    /** The most that an asset or an instrument takes, apart from the arrays by ID, which the highest ID bounds. */
+    private static final int ROW_BYTES = 176;
+
+    private final OmsState state;
     private final Venue venue;
     private final Assets assets;
     private final Map<Integer, Asset> draftAssets = new LinkedHashMap<>();
@@ -41,6 +45,7 @@ final class ListingDraft {
     private final Set<String> draftSymbols = new HashSet<>();
 
     ListingDraft(OmsState state) {
+        this.state = state;
         venue = state.venue;
         assets = state.assets;
     }
@@ -59,13 +64,13 @@ final class ListingDraft {
                 throw listedAlready(listed);
             }
         }
-        return store();
+        return storeIfRoom();
     }
 
     List<Change.Event> name(OmsChange.AddAsset add) {
         refuseIf(add.asset().symbol().isEmpty(), "asset " + add.asset().id() + " needs a symbol");
         define(add.asset(), add.revalue());
-        return store();
+        return storeIfRoom();
     }
 
     List<Change.Event> copy(OmsChange.CopyListings copy) {
@@ -86,7 +91,7 @@ final class ListingDraft {
                 throw listedAlready(own);
             }
         }
-        return store();
+        return storeIfRoom();
     }
 
     /**
@@ -134,9 +139,9 @@ final class ListingDraft {
     private void checkRevaluation(Asset known, String unit, boolean revalue) {
         String refusal = "asset " + known.id() + " counts units of " + known.unit() + " since its first listing, not "
                 + unit + "; ";
-        boolean disputed = listings().stream()
-                .anyMatch(listed -> listed.terms().retired()
-                        && listed.instrument().quote() == known.id()
+        boolean disputed = venue.retired()
+                .mapToObj(venue::listing)
+                .anyMatch(listed -> listed.instrument().quote() == known.id()
                         && Units.tickValue(listed.instrument()).equals(unit));
         refuseIf(!disputed, refusal + "name it with that unit, or use an unused asset number");
         refuseIf(!revalue, refusal + "if its balances really count the unit of a retired listing, revalue it");
@@ -193,6 +198,18 @@ final class ListingDraft {
                         listed.terms().retired() && listed.instrument().symbol().equals(symbol))
                 .findFirst()
                 .orElseThrow(() -> new RefusedException("the symbol " + symbol + " is taken"));
+    }
+
+    static long bytes(OmsState state) {
+        return (long) (state.venue.instrumentCount() + state.assets.definitions()) * ROW_BYTES;
+    }
+
+    private List<Change.Event> storeIfRoom() {
+        long rows = draftAssets.size() + (long) draftListings.size();
+        if (rows > 0) {
+            RecordShare.LISTINGS.refuseBeyond(bytes(state) + rows * ROW_BYTES, state, "assets and instruments");
+        }
+        return store();
     }
 
     private List<Change.Event> store() {

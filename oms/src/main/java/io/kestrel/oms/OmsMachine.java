@@ -12,16 +12,20 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +98,33 @@ public final class OmsMachine implements Machine {
         return state.orders.count();
     }
 
+    public OmsReply.Capacities capacities() {
+        return (OmsReply.Capacities) queries.answer(new OmsCall.GetCapacities());
+    }
+
     public long strayResults() {
         return state.venue.get(Venue.STRAY_RESULTS);
+    }
+
+    /** What an operator must see to, although the group works. Each is one line. */
+    public List<String> alarms() {
+        List<String> alarms = new ArrayList<>();
+        if (strayResults() > 0) {
+            alarms.add(strayResults() + " results or receipts have contradicted its orders and moved no funds; "
+                    + "run kestrel halt and kestrel verify, and kestrel clear-alarm once the balances are right");
+        }
+        String retired = windingDown().limit(10).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+        if (!retired.isEmpty()) {
+            alarms.add(
+                    "retired instruments (" + retired + ") take only cancels, because their ticks and lots contradict "
+                            + "their assets' units; list each pair under an unused number, and halt the old one once its orders are gone");
+        }
+        return alarms;
+    }
+
+    /** The retired instruments that have not been halted. */
+    public IntStream windingDown() {
+        return state.venue.retired().filter(id -> state.venue.state(id) != TradingState.HALTED);
     }
 
     public long skippedItems() {
@@ -189,6 +218,8 @@ public final class OmsMachine implements Machine {
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.notes());
             reply = error.isEmpty() ? reply : new OmsReply.Failed(error);
+        } else if (call instanceof OmsCall.SetMemory memory && state.venue.hasRules2()) {
+            state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         }

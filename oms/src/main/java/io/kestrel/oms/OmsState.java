@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.OmsReply.AuditEntry;
 import io.kestrel.state.Memory;
 
 /** The tables that several parts of the machine share. */
@@ -21,7 +20,7 @@ final class OmsState {
     final SentRequests sent = new SentRequests(memory);
     final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     final Revocations revocations = new Revocations(memory);
-    final RecordList<AuditEntry> auditTrail = new RecordList<>(memory, AuditEntry.class);
+    final AuditTrail auditTrail = new AuditTrail(memory, venue, capacities);
     final Notebooks notebooks = new Notebooks(memory, accounts);
     final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     final Limits limits = new Limits(accounts, venue);

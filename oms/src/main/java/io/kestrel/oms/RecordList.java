@@ -3,12 +3,8 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Codec;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.agrona.BitUtil;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A list of records that only grows, kept encoded in a machine's memory. For what is written and read rarely. Only the
@@ -36,29 +32,21 @@ final class RecordList<T> {
 
     /** Returns the record's index. */
     int add(T record) {
-        DirectBuffer encoded = codec.encode(record, 1);
-        ByteBuffer padded = ByteBuffer.allocate(BitUtil.align(encoded.capacity(), Long.BYTES));
-        encoded.getBytes(0, padded, 0, encoded.capacity());
+        long[] encoded = Words.of(codec.encode(record, 1));
         int index = size();
         int at = words.length();
         starts.grow(index + 1);
         starts.set(index, at);
-        words.grow(at + 1 + padded.capacity() / Long.BYTES);
-        words.set(at, encoded.capacity());
-        while (padded.hasRemaining()) {
-            words.set(++at, padded.getLong());
+        words.grow(at + encoded.length);
+        for (long word : encoded) {
+            words.set(at++, word);
         }
         return index;
     }
 
     T get(int index) {
-        int at = (int) starts.get(index);
-        int length = (int) words.get(at);
-        ByteBuffer padded = ByteBuffer.allocate(BitUtil.align(length, Long.BYTES));
-        while (padded.hasRemaining()) {
-            padded.putLong(words.get(++at));
-        }
-        return codec.decode(new UnsafeBuffer(padded, 0, length));
+        int start = (int) starts.get(index);
+        return codec.decode(Words.read(at -> words.get(start + at)));
     }
 
     /** Up to {@code limit} records from index {@code from}, which may be past the end. */

@@ -7,6 +7,8 @@ import io.kestrel.state.Table;
 
 /** The keys that no longer open anything, oldest first. */
 final class Revocations {
+    private static final int INDEX_ROW_BYTES = 32;
+
     private final RecordList<Identity> keys;
     private final Table index;
 
@@ -24,6 +26,10 @@ final class Revocations {
 
     boolean contains(Identity key) {
         return keys.size() > 0 && fingerprint(key).findIn(index) != Pool.NONE;
+    }
+
+    long bytes() {
+        return keys.bytes() + (long) keys.size() * INDEX_ROW_BYTES;
     }
 
     RecordList<Identity> keys() {

@@ -24,6 +24,9 @@ final class Venue {
     static final int ERA = 6;
     private static final int FIELDS = 7;
 
+    private static final int RESTORED = 0;
+    private static final int RETIRED_COUNT = 1;
+
     private static final TradingState[] STATES = TradingState.values();
     private static final Pressure[] PRESSURES = Pressure.values();
     private static final int STATE_SHIFT = 8;
@@ -52,7 +55,8 @@ final class Venue {
      */
     private final LongArray terms;
 
-    private final LongArray restored;
+    /** The fields that came with the second rules. */
+    private final LongArray later;
 
     Venue(Memory memory) {
         fields = memory.array(FIELDS);
@@ -62,7 +66,7 @@ final class Venue {
         pressures = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
-        restored = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
+        later = memory.since(OmsState.LAYOUT_OF_RULES_2).array(2);
     }
 
     long get(int field) {
@@ -89,14 +93,14 @@ final class Venue {
     /** A backup from under the first rules needs no note: the opening comes with the second. */
     void noteRestored() {
         if (hasRules2()) {
-            restored.set(0, 1);
+            later.set(RESTORED, 1);
         }
     }
 
     /** Whether the state has come from a backup since this was last asked. */
     boolean takeRestored() {
-        boolean was = restored.get(0) != 0;
-        restored.set(0, 0);
+        boolean was = later.get(RESTORED) != 0;
+        later.set(RESTORED, 0);
         return was;
     }
 
@@ -151,6 +155,12 @@ final class Venue {
         return (listings.get(instrument) & RETIRED) != 0;
     }
 
+    IntStream retired() {
+        return IntStream.rangeClosed(1, highestInstrument())
+                .filter(this::isRetired)
+                .limit(later.get(RETIRED_COUNT));
+    }
+
     int instrumentCount() {
         return symbols.size();
     }
@@ -180,6 +190,7 @@ final class Venue {
         }
         if (given.retired() != isRetired(id)) {
             listings.set(id, listings.get(id) ^ RETIRED);
+            later.add(RETIRED_COUNT, given.retired() ? 1 : -1);
             setState(id, state(id) == TradingState.HALTED ? TradingState.HALTED : TradingState.CANCEL_ONLY);
         }
     }

@@ -26,8 +26,21 @@ public sealed interface OmsCall {
     @Tag(4)
     record StoreNotes(int account, long token, List<Note> notes) implements OmsCall {}
 
+    /**
+     * From a node: the memory that the capacities are to fit. A zero stands for what is not known.
+     *
+     * @param stateBytes what this group's smallest member can give to its state
+     * @param matchingOrders this group's part of the orders that the smallest matching node has room for
+     */
+    @Tag(40)
+    record SetMemory(long stateBytes, long matchingOrders, int matchingGroups) implements OmsCall {}
+
     /** Changes nothing, and needs a read, admin or node key. Pages start after a key: 0 for the first page. */
     sealed interface Query extends OmsCall {}
+
+    /** Answered with {@link OmsReply.Capacities}. */
+    @Tag(41)
+    record GetCapacities() implements Query {}
 
     /** Answered with {@link OmsReply.Venue}. */
     @Tag(16)

@@ -13,11 +13,20 @@ public sealed interface OmsChange {
     int MAX_ITEMS = 10_000;
 
     /**
-     * Deposits and withdrawals, applied in order under one idempotency key of 1 to 128 characters. A key is never
-     * forgotten: sending it again gives the first reply, a refusal too, or an error if the movements differ.
+     * Deposits and withdrawals, applied in order under one idempotency key of 1 to 128 characters. Sending a key again
+     * gives the first reply, a refusal too, or an error if the movements differ. Once that reply has had to make room,
+     * the key is refused.
+     *
+     * @param issuedMs the Unix time at which the key was made, the same in every resend, or zero. Without it a new key
+     *     can be mistaken for an old one, once the group has had many millions
      */
     @Tag(1)
-    record Transfer(String key, List<Movement> movements) implements OmsChange {}
+    record Transfer(
+            String key, List<Movement> movements, @Since(2) long issuedMs) implements OmsChange {
+        public Transfer(String key, List<Movement> movements) {
+            this(key, movements, 0);
+        }
+    }
 
     /** A deposit if the amount is positive, a withdrawal if it is negative. */
     record Movement(int account, int asset, long amount) {}
@@ -52,6 +61,14 @@ public sealed interface OmsChange {
     @Tag(7)
     record SetLimits(int account, int ordersPerSecond, int openOrders) implements OmsChange {}
 
+    /**
+     * Fixes a table's capacity, at the expense of the tables that are not fixed. Zero rows make it follow the memory again.
+     *
+     * @param ignoreMemory allows more rows than would fit if each took the most that it can
+     */
+    @Tag(40)
+    record SetCapacity(Capacity table, long rows, boolean ignoreMemory) implements OmsChange {}
+
     /** Revokes one key for good. A session that logged in with it ends. */
     @Tag(8)
     record Revoke(Identity key) implements OmsChange {}
@@ -74,4 +91,8 @@ public sealed interface OmsChange {
      */
     @Tag(11)
     record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {}
+
+    /** Ends the alarm for results that contradicted the group's orders, unless there are more than the operator saw. */
+    @Tag(12)
+    record ClearAlarm(long strayResults) implements OmsChange {}
 }

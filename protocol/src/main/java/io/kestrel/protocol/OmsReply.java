@@ -38,6 +38,13 @@ public sealed interface OmsReply {
             long strayResults)
             implements OmsReply {}
 
+    /** {@code memory} is what the capacities were last made to fit. */
+    @Tag(40)
+    record Capacities(List<TableUse> tables, OmsCall.SetMemory memory) implements OmsReply {}
+
+    /** A table that accounts share may be a quarter over its capacity. {@code fixed} is true if an operator set it. */
+    record TableUse(Capacity table, long used, long capacity, boolean fixed) {}
+
     @Tag(4)
     record Instruments(List<Listing> listings, boolean more) implements OmsReply {}
 
@@ -115,7 +122,7 @@ public sealed interface OmsReply {
     @Tag(9)
     record Revocations(List<Identity> keys, boolean more) implements OmsReply {}
 
-    /** Entries are numbered from 1, and none is ever dropped. */
+    /** Entries are numbered from 1. A gap in the numbers is where old ones have made room. */
     @Tag(10)
     record AuditTrail(List<AuditEntry> entries, boolean more) implements OmsReply {}
 

@@ -1,0 +1,29 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Capacity;
+
+/** How the room for the operators' records is divided, so that none can crowd out another. */
+enum RecordShare {
+    TRANSFER_KEYS(20),
+    FORGOTTEN_KEYS(40),
+    AUDIT_TRAIL(15),
+    LISTINGS(15),
+    REVOCATIONS(10);
+
+    private final int percent;
+
+    RecordShare(int percent) {
+        this.percent = percent;
+    }
+
+    long bytes(Capacities capacities) {
+        return capacities.of(Capacity.RECORD_BYTES) * percent / 100;
+    }
+
+    /** For what may never be dropped. The first rules had no limit. */
+    void refuseBeyond(long wantedBytes, OmsState state, String what) {
+        RefusedException.refuseIf(
+                state.venue.hasRules2() && wantedBytes > bytes(state.capacities),
+                "this group has no room for more " + what + "; raise its capacity " + Capacity.RECORD_BYTES.label());
+    }
+}
