@@ -77,7 +77,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+            <!-- A node refuses a data folder in memory, as /tmp often is. -->
+            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Djava.io.tmpdir=/var/tmp</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
