@@ -1,5 +1,7 @@
 package io.kestrel.simulator;
 
+import io.kestrel.simulator.fault.LoneFault;
+import java.util.List;
 import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.Nemesis;
@@ -47,6 +49,12 @@ public final class Simulation {
         World world = exchange.world();
         world.trace().event("exchange", "* " + exchange.shape());
         exchange.open();
+        // Streams with small budgets refuse orders by themselves.
+        if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
+            exchange.trade(20);
+            world.pick(List.of(LoneFault.values()))
+                    .play(exchange, world.pick(exchange.groups()).name(), world.pick(List.of(LoneFault.Way.values())));
+        }
         Nemesis nemesis = new Nemesis(exchange);
         nemesis.start();
         long meanGapNs = world.spread(5 * World.MILLIS, 40 * World.MILLIS);

@@ -63,7 +63,7 @@ class DivergenceTest {
         scenario.healAndAudit();
     }
 
-    private static void inventMoney(Replica replica) {
+    static void inventMoney(Replica replica) {
         OmsChange gift = new OmsChange.Transfer("gift", List.of(new OmsChange.Movement(2, 0, 1)));
         DirectBuffer command = OmsCall.CODEC.encode(new OmsCall.Admin(new Identity(Scope.ADMIN, "nobody", 0), gift));
         replica.tamper(machine -> machine.onCommand(command, 0));

@@ -24,6 +24,7 @@ public final class Replica {
     private final Host host;
     private @Nullable Node node;
     private boolean tampered;
+    private boolean stopping;
 
     Replica(World world, ClusterConfig config, NodeConfig self) {
         group = self.group();
@@ -31,7 +32,16 @@ public final class Replica {
         host = world.addHost(self.name(), (platform, disk, witness) -> {
             node = null;
             tampered = false;
+            stopping = false;
             node = new Node(platform, config, self.name(), Keys.of(Scope.NODE, self.name()), disk, witness);
+            Node started = node;
+            platform.add(nowNs -> {
+                if (stopping && started.retire()) {
+                    stopping = false;
+                    world.after(0, host()::crash);
+                }
+                return false;
+            });
         });
         format(config, host);
     }
@@ -64,6 +74,12 @@ public final class Replica {
     /** Whether the node runs and may vote. */
     public boolean isAdmitted() {
         return status().isPresent() && !hasRole("recovering");
+    }
+
+    /** Tells the process to stop, as a signal does. */
+    public void stop() {
+        host.note("is told to stop");
+        stopping = true;
     }
 
     /** Changes the machine's state outside the log, as bad memory or a bug would. */

@@ -33,7 +33,8 @@ public final class Nemesis {
 
         mix.add(processes::crash);
         maybe(processes::cutPower, processes::haltInAWrite, processes::freeze, processes::jumpClock);
-        maybe(processes::slowDisks, processes::stickDisk, processes::fillDisk);
+        maybe(processes::slowDisks, processes::stickDisk, processes::fillDisk, processes::nearlyFillDisk);
+        maybe(processes::slowProcessor, processes::slowProcessor, network::cutFromCallers);
         maybe(network::isolate, network::isolateFromPeers, network::separateGroups, network::cutAtRandom);
         maybe(network::stallLinks, network::breakLinks, network::silenceLinks);
         maybe(
@@ -43,7 +44,7 @@ public final class Nemesis {
                 data::damageFiles,
                 data::failSync,
                 data::forgetASuccessor);
-        maybe(operations::handOver, operations::takeSnapshot);
+        maybe(operations::handOver, operations::stop, operations::takeSnapshot);
         if (changesMembers) {
             mix.addAll(Collections.nCopies(4, operations::changeMembers));
         }

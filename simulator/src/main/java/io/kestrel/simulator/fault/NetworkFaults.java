@@ -19,6 +19,16 @@ record NetworkFaults(World world, Targets targets, Episodes episodes) {
         separate(List.of(group.leader().orElse(group.replicas().get(0)).host()), group.hosts());
     }
 
+    /** Cuts a replica off from some of the hosts outside its group, so that it keeps its place in it. */
+    void cutFromCallers() {
+        Group group = targets.group();
+        separate(
+                List.of(group.leader().orElse(group.replicas().get(0)).host()),
+                world.hosts().stream()
+                        .filter(host -> !group.hosts().contains(host) && world.chance(0.6))
+                        .toList());
+    }
+
     void separateGroups() {
         separate(
                 targets.group().hosts(),

@@ -24,6 +24,10 @@ record Operations(Exchange exchange, Targets targets) {
                 .ifPresent(leader -> control(leader, call -> new NodeMessage.TransferLeadership(call, successor)));
     }
 
+    void stop() {
+        targets.replica().stop();
+    }
+
     void takeSnapshot() {
         control(targets.replica(), NodeMessage.TakeSnapshot::new);
     }

@@ -47,6 +47,18 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
         episodes.endAfter(world.chance(0.5) ? LONG_STUCK_NS : episodes.drawDurationNs(), () -> disk.setStuck(false));
     }
 
+    void slowProcessor() {
+        Host host = targets.replica().host();
+        host.setStepNs(world.spread(50 * World.MICROS, 2 * World.MILLIS));
+        episodes.endLater(() -> host.setStepNs(0));
+    }
+
+    void nearlyFillDisk() {
+        SimDisk disk = targets.replica().host().disk();
+        disk.setNearlyFull(true);
+        episodes.endLater(() -> disk.setNearlyFull(false));
+    }
+
     void fillDisk() {
         SimDisk disk = targets.replica().host().disk();
         disk.setFull(true);

@@ -32,6 +32,7 @@ public final class Host {
     private long awakeSinceNs;
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
+    private long stepNs;
     private int writesUntilHalt;
     private boolean haltCutsPower;
 
@@ -64,9 +65,9 @@ public final class Host {
         return process != null && process.isPaused();
     }
 
-    /** How long the process has been running without a freeze. */
+    /** How long the process has been running without a freeze, and at full speed. */
     public long awakeForNs() {
-        return world.nowNs() - awakeSinceNs;
+        return stepNs > 0 ? 0 : world.nowNs() - awakeSinceNs;
     }
 
     /** Runs after each stop, whatever its cause. */
@@ -134,6 +135,13 @@ public final class Host {
         }
     }
 
+    /** Work takes no time, unless this is set. Then all that lies between two readings of the clock takes so long. */
+    public void setStepNs(long ns) {
+        note(ns > 0 ? "has a slow processor" : "has a quick processor again");
+        stepNs = ns;
+        awakeSinceNs = world.nowNs();
+    }
+
     public void jumpWallClock(long millis) {
         note("has its clock moved by " + millis + " ms");
         wallOffsetMillis += millis;
@@ -146,6 +154,10 @@ public final class Host {
 
     int index() {
         return index;
+    }
+
+    long stepNs() {
+        return stepNs;
     }
 
     boolean isPowered() {
@@ -165,7 +177,7 @@ public final class Host {
         return wallOffsetMillis + world.nowNs() / World.MILLIS;
     }
 
-    void note(String event) {
+    public void note(String event) {
         world.trace().event(name, "* " + event);
     }
 

@@ -30,6 +30,7 @@ public final class SimDisk {
     private boolean slow;
     private boolean stuck;
     private boolean full;
+    private boolean nearlyFull;
     private boolean nextSyncFails;
 
     SimDisk(World world, Host host) {
@@ -60,6 +61,12 @@ public final class SimDisk {
     public void setFull(boolean full) {
         host.note(full ? "has a full disk" : "has room on its disk again");
         this.full = full;
+    }
+
+    /** A nearly full disk reports next to no room, but takes every write. */
+    public void setNearlyFull(boolean nearlyFull) {
+        host.note(nearlyFull ? "has a nearly full disk" : "has room on its disk again");
+        this.nearlyFull = nearlyFull;
     }
 
     /** What a failed sync should have stored stays readable until the next power cut, and is then gone. */
@@ -106,7 +113,7 @@ public final class SimDisk {
     }
 
     long freeBytes() {
-        return full ? 0 : CAPACITY_BYTES - usedBytes();
+        return full || nearlyFull ? 0 : CAPACITY_BYTES - usedBytes();
     }
 
     long drawLatencyNs() {

@@ -40,6 +40,8 @@ final class SimProcess implements Platform, Network {
     private boolean paused;
     private boolean turnScheduled;
     private long lastTurnNs;
+    private boolean inTurn;
+    private long busyUntilNs;
 
     SimProcess(World world, Host host) {
         this.world = world;
@@ -49,7 +51,8 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public long nanoTime() {
-        return host.nanoTime();
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + (inTurn ? host.stepNs() : 0);
+        return host.nanoTime() + busyUntilNs - world.nowNs();
     }
 
     @Override
@@ -161,7 +164,8 @@ final class SimProcess implements Platform, Network {
     private void wake() {
         if (!turnScheduled) {
             turnScheduled = true;
-            world.after(world.random().nextLong(World.MICROS, LONGEST_WAKE_UP_NS), turn);
+            long busyNs = Math.max(0, busyUntilNs - world.nowNs());
+            world.after(busyNs + world.random().nextLong(World.MICROS, LONGEST_WAKE_UP_NS), turn);
         }
     }
 
@@ -181,8 +185,12 @@ final class SimProcess implements Platform, Network {
 
     private void runLoop() {
         lastTurnNs = world.nowNs();
-        if (alive && !paused) {
+        if (alive && !paused && world.nowNs() < busyUntilNs) {
+            wake();
+        } else if (alive && !paused) {
+            inTurn = true;
             guard(this::runCallbacksAndCycles);
+            inTurn = false;
         }
     }
 

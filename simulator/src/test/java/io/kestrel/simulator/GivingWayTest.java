@@ -1,0 +1,189 @@
+package io.kestrel.simulator;
+
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Block;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Chain;
+import io.kestrel.client.Subscription;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.config.Tuning;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.fault.LoneFault;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A leader keeps its majority, but cannot serve. */
+class GivingWayTest {
+    @ParameterizedTest
+    @EnumSource
+    void outputResumesWithinASecond(LoneFault fault) {
+        for (String group : List.of("oms-1", "matching-1", "bus-1")) {
+            for (LoneFault.Way way : LoneFault.Way.values()) {
+                var scenario = new Scenario(way == LoneFault.Way.BOTH ? 3 : 5);
+                fault.play(scenario.exchange, group, way);
+                scenario.healAndAudit();
+            }
+        }
+    }
+
+    @Test
+    void anOutsideReaderGoesOnFromAFollowerAndCausesNoElection() {
+        // An unregistered reader does not hold the trim, so the margin has to.
+        var scenario = new Scenario(
+                new Shape(3, 1, 1, 1, new Tuning(100, 8 << 10, 8 << 10, 512, 1 << 10, 5_000, 1 << 30, 16 << 10)));
+        Replica leader = scenario.awaitLeader("bus-1");
+        long term = scenario.statusOf(leader).term();
+        var reader = new OutsideReader(scenario, scenario.output(leader, "results-1").last());
+        scenario.waitSeconds(1);
+
+        scenario.world.network().cut(List.of(leader.host()), List.of(reader.host));
+        for (int round = 0; round < 3; round++) {
+            scenario.exchange.traders().send(50);
+            scenario.waitSeconds(1);
+            assertThat(reader.read).isEqualTo(scenario.output(leader, "results-1").last());
+        }
+        scenario.peersOf(leader).forEach(peer -> scenario.world.network().cut(List.of(peer.host()), List.of(reader.host)));
+        scenario.world.network().mend(List.of(leader.host()), List.of(reader.host));
+        scenario.exchange.traders().send(50);
+        scenario.waitSeconds(1);
+
+        assertThat(reader.read).isEqualTo(scenario.output(leader, "results-1").last());
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+    }
+
+    @Test
+    void aLeaderStaysIfNoMemberReachesMore() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("oms-1");
+        long term = scenario.statusOf(leader).term();
+        List<Host> gateways = scenario.exchange.gateways();
+        scenario.peersOf(leader)
+                .forEach(peer -> scenario.world.network().cut(gateways.subList(1, 2), List.of(peer.host())));
+        scenario.waitSeconds(2);
+
+        scenario.world.network().cut(gateways.subList(0, 1), List.of(leader.host()));
+        scenario.waitSeconds(10);
+
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aNearlyFullDiskShowsInStatusAndGetsNoHandover() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("bus-1");
+        Replica cramped = scenario.peersOf(leader).get(0);
+
+        cramped.host().disk().setNearlyFull(true);
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.statusOf(cramped).waitingFor()).contains("room on its disk, which has 0 MiB free");
+        var handover = scenario.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, cramped.name()));
+        scenario.waitSeconds(1);
+        assertThat(handover).isCompletedExceptionally();
+        leader.host().cutPower();
+        assertThat(scenario.awaitSuccessorOf(leader)).isNotEqualTo(cramped);
+    }
+
+    @Test
+    void theVenueRefusesOnceMostOfAGroupIsShortOfRoom() {
+        var scenario = new Scenario(3);
+        List<Replica> followers = scenario.peersOf(scenario.awaitLeader("matching-1"));
+
+        followers.forEach(follower -> follower.host().disk().setNearlyFull(true));
+        scenario.waitSeconds(1);
+        scenario.trade(20);
+        assertThat(scenario.exchange.traders().pressureRefusals()).isPositive();
+
+        followers.get(0).host().disk().setNearlyFull(false);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aSlowDiskIsGivenWayFromUnlessAllAreSlow() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        scenario.group("matching-1").hosts().forEach(host -> host.disk().setSlow(true));
+        tradeFor(scenario, 3);
+        assertThat(scenario.logOf(leader)).noneMatch(line -> line.startsWith("handing over"));
+
+        scenario.peersOf(leader).forEach(peer -> peer.host().disk().setSlow(false));
+        tradeFor(scenario, 3);
+
+        assertThat(scenario.awaitLeader("matching-1")).isNotEqualTo(leader);
+    }
+
+    @Test
+    void aLeaderThatIsToldToStopHasASuccessorBeforeItGoes() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+
+        leader.stop();
+
+        assertThat(scenario.world.runUntil(() -> !leader.host().isRunning(), 50 * World.MILLIS))
+                .isTrue();
+        assertThat(scenario.peersOf(leader))
+                .anyMatch(peer -> scenario.logOf(peer).stream().anyMatch(line -> line.startsWith("elected")));
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aWholeGroupThatIsToldToStopDoesNotLinger() {
+        var scenario = new Scenario(3);
+        List<Replica> group = scenario.group("matching-1").replicas();
+
+        group.forEach(Replica::stop);
+        scenario.waitSeconds(1);
+
+        assertThat(group).noneMatch(replica -> replica.host().isRunning());
+        scenario.healAndAudit();
+    }
+
+    private static final class OutsideReader implements Subscription.Sink {
+        final Host host;
+        Position read;
+
+        OutsideReader(Scenario scenario, Position start) {
+            read = start;
+            host = scenario.world.addHost("reader", (platform, disk, scratchpad) -> {
+                Key key = new Key(new Identity(Scope.READ, "reader", 0), "");
+                var subscription = new Subscription(platform, scenario.group("bus-1").members(), key, "results-1");
+                subscription.read(Chain.after(start), this);
+                platform.add(nowNs -> {
+                    subscription.poll(nowNs);
+                    return false;
+                });
+            });
+            host.start();
+        }
+
+        @Override
+        public void onBlock(Block block) {
+            assertThat(block.after()).isEqualTo(read);
+            read = block.last();
+        }
+
+        @Override
+        public void onFailure(KestrelException cause) {
+            throw new AssertionError(cause);
+        }
+    }
+
+    private static void tradeFor(Scenario scenario, int seconds) {
+        for (long endNs = scenario.world.nowNs() + seconds * World.SECONDS; scenario.world.nowNs() < endNs; ) {
+            scenario.trade(20);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.Tuning;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.fault.Silence;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member has seconds of log to replay, because its processor is slow and no snapshot was ever due by size. */
+class ReplayTest {
+    private static final long SLOW_STEP_NS = 500 * World.MICROS;
+
+    private final Scenario scenario = new Scenario(
+            new Shape(3, 1, 1, 1, new Tuning(100, 64 << 10, 1 << 30, 4 << 10, 16 << 10, 100, 1 << 30, 1 << 20)));
+    private final Replica leader = scenario.awaitLeader("oms-1");
+    private final Replica current = scenario.peersOf(leader).get(0);
+    private final Replica replaying = scenario.peersOf(leader).get(1);
+
+    ReplayTest() {
+        scenario.trade(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outputDoesNotWaitForAFollowersReplay(boolean rebooted) {
+        Silence silence = new Silence(scenario.exchange);
+        restartSlowly(rebooted);
+
+        leader.host().crash();
+        silence.requireShort("the leader dies");
+
+        assertThat(isReplaying(replaying)).isTrue();
+        assertThat(replaying.hasRole("recovering")).isEqualTo(rebooted);
+        finish();
+    }
+
+    @Test
+    void aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays() {
+        restartSlowly(false);
+        leader.host().crash();
+        DivergenceTest.inventMoney(current);
+
+        requireNeverLeads(current);
+    }
+
+    @Test
+    void aReplicaThatDivergedUnderLoadDoesNotLeadBesideOneThatReplays() {
+        restartSlowly(false);
+        DivergenceTest.inventMoney(current);
+        scenario.exchange.traders().send(20);
+        scenario.world.runFor(150 * World.MILLIS);
+        leader.host().crash();
+
+        requireNeverLeads(current);
+    }
+
+    @Test
+    void aStateThatWasNeverComparedWaitsForTheReplay() {
+        restartSlowly(false);
+        scenario.isolateFromPeers(current);
+        leader.host().crash();
+        DivergenceTest.inventMoney(current);
+        scenario.snapshot(current);
+        current.host().crash();
+        scenario.world.network().mendAll();
+        current.host().start();
+        current.tamper(machine -> {}); // The simulator's own comparison of digests would end the run.
+
+        requireNeverLeads(current);
+    }
+
+    @Test
+    void afterAPowerCutTheLogVouchesForTheOnlyMemberThatHasReplayedIt() {
+        Silence silence = new Silence(scenario.exchange);
+        scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
+        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+
+        scenario.awaitLog(current, "elected");
+        scenario.world.runFor(300 * World.MILLIS);
+
+        assertThat(current.hasRole("leader")).isTrue();
+        scenario.trade(20);
+        silence.requireShort("power returns");
+        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @Test
+    void aWinnerWithMuchToReplayGivesWayToAMemberWithASnapshot() {
+        scenario.peersOf(replaying).forEach(scenario::snapshot);
+        scenario.handOver(replaying);
+        scenario.isolateFromPeers(replaying);
+        scenario.exchange.traders().send(5);
+        scenario.world.runFor(20 * World.MILLIS);
+        scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
+        scenario.world.network().mendAll();
+        scenario.forgetHistory();
+        replaying.host().setStepNs(SLOW_STEP_NS);
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+
+        scenario.awaitLog(replaying, "by all members");
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.group("oms-1").leader()).isPresent().get().isNotEqualTo(replaying);
+        assertThat(isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @Test
+    void aLeaderServesUntilTheMemberThatIsToTakeOverHasReplayed() {
+        Silence silence = new Silence(scenario.exchange);
+        restartSlowly(false);
+
+        scenario.await(scenario.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, replaying.name())));
+        silence.requireShort("a handover is asked for");
+        assertThat(leader.hasRole("leader")).isTrue();
+        replaying.host().setStepNs(0);
+
+        assertThat(scenario.awaitSuccessorOf(leader)).isEqualTo(replaying);
+        finish();
+    }
+
+    @Test
+    void aSnapshotIsDueAfterASecondOfApplying() {
+        assertThat(scenario.statusOf(replaying).snapshotIndex()).isZero();
+        replaying.host().setStepNs(SLOW_STEP_NS / 5);
+
+        for (int i = 0; i < 12; i++) {
+            scenario.trade(2_500);
+        }
+
+        assertThat(scenario.statusOf(replaying).snapshotIndex()).isPositive();
+        assertThat(scenario.statusOf(current).snapshotIndex()).isZero();
+    }
+
+    private void restartSlowly(boolean rebooted) {
+        if (rebooted) {
+            replaying.host().cutPower();
+        } else {
+            replaying.host().crash();
+        }
+        replaying.host().setStepNs(SLOW_STEP_NS);
+        replaying.host().start();
+        scenario.world.runFor((rebooted ? 3_000 : 1_000) * World.MILLIS);
+        scenario.forgetHistory();
+    }
+
+    private boolean isReplaying(Replica replica) {
+        return scenario.statusOf(replica).appliedIndex()
+                < scenario.statusOf(replica).commitIndex() - 100;
+    }
+
+    private void requireNeverLeads(Replica diverged) {
+        scenario.waitSeconds(2);
+        assertThat(isReplaying(replaying)).isTrue();
+        leader.host().start();
+        replaying.host().setStepNs(0);
+        scenario.awaitLog(diverged, "has diverged");
+        assertThat(scenario.logOf(diverged))
+                .anyMatch(line -> line.startsWith("elected"))
+                .noneMatch(line -> line.startsWith("leading"));
+        finish();
+    }
+
+    private void finish() {
+        scenario.world.hosts().forEach(host -> host.setStepNs(0));
+        scenario.healAndAudit();
+    }
+}
