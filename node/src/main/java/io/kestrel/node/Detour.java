@@ -29,6 +29,11 @@ final class Detour {
     /** A stranded caller says so ten times a second. */
     private static final long STRANDED_NS = 250_000_000;
 
+    /** While packets are being lost, a link is often silent for 0.6 s or 1.4 s, and then works again. */
+    private static final long LOSSY_PATIENCE_NS = 2_000_000_000;
+
+    private static final long LOSSY_FOR_NS = 10_000_000_000L;
+
     private final Replica replica;
     private final Parts parts;
     private final Routes routes;
@@ -42,6 +47,8 @@ final class Detour {
     private long settledNs;
 
     private long lastBestNs;
+    private long lostPackets;
+    private long lossyUntilNs;
 
     Detour(Parts parts, Routes routes) {
         this.replica = parts.replica();
@@ -51,6 +58,7 @@ final class Detour {
         this.lookedNs = parts.platform().nanoTime();
         this.settledNs = lookedNs;
         this.lastBestNs = lookedNs;
+        this.lossyUntilNs = lookedNs;
     }
 
     /** Outsiders have no say in who leads, or any key could cause elections. */
@@ -73,7 +81,15 @@ final class Detour {
         lookedNs = nowNs;
         callers.values().removeIf(heardNs -> nowNs - heardNs > CALLER_NS);
         stranded.values().removeIf(heardNs -> nowNs - heardNs > STRANDED_NS);
-        Reach own = new Reach(routes.outOfSight(), List.copyOf(callers.keySet()), List.copyOf(stranded.keySet()));
+        if (replica.lostPackets() > lostPackets) {
+            lostPackets = replica.lostPackets();
+            lossyUntilNs = nowNs + LOSSY_FOR_NS;
+        }
+        Reach own = new Reach(
+                routes.outOfSight(),
+                List.copyOf(callers.keySet()),
+                List.copyOf(stranded.keySet()),
+                nowNs - lossyUntilNs < 0);
         replica.report(own);
         Optional<Map.Entry<String, Reach>> better = nowNs - settledNs < 0 ? Optional.empty() : bestHeir(own);
         if (better.isEmpty()) {
@@ -104,7 +120,8 @@ final class Detour {
     private void consider(String heir, Reach theirs, Reach own, long nowNs) {
         // A cut between two leaders shows at both ends. The sender waits longer, so that one handover is enough.
         boolean called = gain(own, theirs) > 0;
-        if (nowNs - lastBestNs >= (called ? timeoutNs : 3 * timeoutNs)
+        boolean lossy = own.lossy() || replica.reachOfHeirs().values().stream().anyMatch(Reach::lossy);
+        if (nowNs - lastBestNs >= (called ? timeoutNs : 3 * timeoutNs) + (lossy ? LOSSY_PATIENCE_NS : 0)
                 && replica.control(new NodeMessage.TransferLeadership(0, heir)).isEmpty()) {
             parts.platform()
                     .log("handing over to " + heir + ", because this node "

@@ -15,6 +15,10 @@ final class Follower implements Role {
     private long heardNs;
     private long campaignNs;
     private boolean deferred;
+    private long nextAskNs;
+
+    /** How often the leader has answered on this node's link since it was last heard on its own. */
+    private int sideAnswers;
 
     /** How much of the log is known to equal this term's leader's. */
     private long verifiedIndex;
@@ -40,12 +44,6 @@ final class Follower implements Role {
         return link != null && nowNs - heardNs < replica.settings.electionTimeoutNs() * 3 / 4;
     }
 
-    void tellLeader(PeerMessage message) {
-        if (link != null) {
-            replica.peers.reply(link, message);
-        }
-    }
-
     void campaignAt(long timeNs) {
         campaignNs = timeNs;
     }
@@ -69,8 +67,13 @@ final class Follower implements Role {
                             store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
             if (ackDue) {
                 Applier applier = replica.applier;
-                tellLeader(new PeerMessage.Fitness(
-                        applier.appliedIndex(), applier.backlogNs(), store.usualSyncNs(), replica.ownDiskPressure()));
+                replica.peers.reply(
+                        link,
+                        new PeerMessage.Fitness(
+                                applier.appliedIndex(),
+                                applier.backlogNs(),
+                                store.usualSyncNs(),
+                                replica.ownDiskPressure()));
             }
             ackDue = false;
         }
@@ -79,6 +82,10 @@ final class Follower implements Role {
     @Override
     public void poll(long nowNs) {
         forward(nowNs);
+        if (link != null && nowNs - nextAskNs >= 0) {
+            nextAskNs = nowNs + 2 * replica.settings.heartbeatNs();
+            replica.peers.tell(leader, new PeerMessage.StillLeading(store.term(), false));
+        }
         if (nowNs - campaignNs >= 0) {
             replica.installer.abandon();
             if (replica.canCampaign(nowNs)) {
@@ -99,6 +106,13 @@ final class Follower implements Role {
         if (closed.equals(link)) {
             link = null;
             campaignNs = replica.platform.nanoTime() + turnNs();
+        }
+    }
+
+    void onStillLeading() {
+        if (link != null) {
+            sideAnswers++;
+            trustLeader();
         }
     }
 
@@ -181,8 +195,18 @@ final class Follower implements Role {
             replica.onLeaderFound();
             replica.platform.log("following " + from + " in term " + store.term());
         }
+        // A leader that wakes from a pause may answer a few questions before its heartbeat arrives, but no more.
+        if (sideAnswers > 5 && via.equals(link)) {
+            replica.lostPackets++;
+        }
         link = via;
         round = Math.max(round, leaderRound);
+        sideAnswers = 0;
+        trustLeader();
+        nextAskNs = heardNs + 3 * replica.settings.heartbeatNs();
+    }
+
+    private void trustLeader() {
         deferred = false;
         heardNs = replica.platform.nanoTime();
         campaignNs = heardNs + replica.settings.electionTimeoutNs() + turnNs();

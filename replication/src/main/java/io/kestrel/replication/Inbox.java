@@ -79,6 +79,12 @@ final class Inbox {
             if (!ping.isReply()) {
                 replica.peers.reply(link, new PeerMessage.Ping(true));
             }
+        } else if (message instanceof PeerMessage.StillLeading still) {
+            if (still.term() == replica.term() && still.isReply() && replica.role() instanceof Follower follower) {
+                follower.onStillLeading();
+            } else if (still.term() == replica.term() && replica.role() instanceof Leader) {
+                replica.peers.reply(link, new PeerMessage.StillLeading(still.term(), true));
+            }
         } else if (message instanceof PeerMessage.TakeOver takeOver) {
             if (takeOver.term() == replica.term()
                     && replica.role() instanceof Follower

@@ -15,6 +15,8 @@ import org.agrona.DirectBuffer;
 
 /** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
 final class Leader implements Role {
+    private static final long FRESH_REACH_NS = 200_000_000;
+
     private record Confirmation(long round, long index, Runnable action) {}
 
     final Succession succession;
@@ -103,8 +105,7 @@ final class Leader implements Role {
 
     @Override
     public void poll(long nowNs) {
-        long timeoutNs = replica.settings.electionTimeoutNs();
-        if (hasMajority(follower -> follower.counts() && nowNs - follower.heardNs < 3 * timeoutNs)) {
+        if (hasMajority(follower -> follower.counts() && follower.isHeard(nowNs))) {
             excusable = true;
         } else if (nowNs - excusedUntilNs >= 0) {
             replica.stepDown("it cannot hear a majority of admitted members");
@@ -185,14 +186,17 @@ final class Leader implements Role {
             follower.fitness = fitness;
         } else if (follower != null && news instanceof PeerMessage.Reach reach) {
             follower.reach = reach;
+            follower.reachNs = replica.platform.nanoTime();
         }
     }
 
-    /** What each follower that could take over now has last said of its reach. */
+    /** What each follower that could take over now has just said of its reach. */
     Map<String, PeerMessage.Reach> reachOfHeirs() {
         Map<String, PeerMessage.Reach> heirs = new LinkedHashMap<>();
         for (Progress follower : followers.values()) {
-            if (follower.reach != null && succession.isReady(follower)) {
+            if (follower.reach != null
+                    && replica.platform.nanoTime() - follower.reachNs < FRESH_REACH_NS
+                    && succession.isReady(follower)) {
                 heirs.put(follower.name, follower.reach);
             }
         }

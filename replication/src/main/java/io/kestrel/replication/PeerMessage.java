@@ -105,9 +105,15 @@ public sealed interface PeerMessage {
      * @param blind the streams whose other end has no leader that it hears
      * @param callers the cluster's processes that it hears
      * @param stranded those of them that need the leader and do not hear it
+     * @param lossy packets from its leaders have been lost of late
      */
     @Tag(17)
-    record Reach(List<String> blind, List<String> callers, List<String> stranded) implements PeerMessage {}
+    record Reach(List<String> blind, List<String> callers, List<String> stranded, boolean lossy)
+            implements PeerMessage {}
+
+    /** A follower asks a silent leader over its own link, which a lost packet on the leader's does not hold up. */
+    @Tag(18)
+    record StillLeading(long term, boolean isReply) implements PeerMessage {}
 
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}

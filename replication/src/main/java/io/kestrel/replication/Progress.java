@@ -24,6 +24,7 @@ final class Progress {
 
     PeerMessage.Fitness fitness = PeerMessage.Fitness.UNKNOWN;
     PeerMessage.@Nullable Reach reach;
+    long reachNs;
 
     /** For a recovering follower: the entry that it must hold to be admitted, or 0 until one is chosen. */
     long admitIndex;
@@ -57,6 +58,16 @@ final class Progress {
     /** Whether its silence or its answers say anything about this leader's majority. */
     boolean counts() {
         return standing.admitted() || standing.incarnation() == vouched;
+    }
+
+    /**
+     * Whether it is still in touch. A lost packet holds up its answers for 200 ms or more, so for a while its reports
+     * on its own link count too.
+     */
+    boolean isHeard(long nowNs) {
+        long timeoutNs = replica.settings.electionTimeoutNs();
+        return nowNs - heardNs < 3 * timeoutNs
+                || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * timeoutNs);
     }
 
     /** The index after which it needs the leader's log. */

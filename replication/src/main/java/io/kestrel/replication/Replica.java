@@ -39,6 +39,9 @@ public final class Replica {
     final Inbox inbox;
     final Backoff givingWay = new Backoff();
 
+    /** How often a leader's link has been held up while this node's own was not. */
+    long lostPackets;
+
     private final ReplicaMetrics metrics = new ReplicaMetrics();
 
     private Role role;
@@ -211,10 +214,15 @@ public final class Replica {
         return role instanceof Leader leader ? leader.succession.diskPressure() : ownDiskPressure();
     }
 
-    /** Tells the leader, if this node follows one. */
+    /** A count that rises while packets from this node's leader are being lost. */
+    public long lostPackets() {
+        return lostPackets;
+    }
+
+    /** Tells the leader, if this node hears one. It goes by this node's own link, and so is a second sign of life. */
     public void report(PeerMessage.Reach reach) {
-        if (role instanceof Follower follower) {
-            follower.tellLeader(reach);
+        if (role instanceof Follower follower && hasLeader()) {
+            peers.tell(follower.leader(), reach);
         }
     }
 

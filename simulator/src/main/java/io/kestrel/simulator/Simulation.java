@@ -1,12 +1,12 @@
 package io.kestrel.simulator;
 
-import io.kestrel.simulator.fault.LoneFault;
-import java.util.List;
 import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.fault.LoneFault;
 import io.kestrel.simulator.fault.Nemesis;
 import io.kestrel.simulator.world.World;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,19 +1,19 @@
 package io.kestrel.simulator;
 
-import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Block;
-import io.kestrel.platform.Scope;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Key;
-import io.kestrel.client.KestrelException;
-import io.kestrel.client.Chain;
-import io.kestrel.client.Subscription;
-import io.kestrel.simulator.exchange.Shape;
-import io.kestrel.config.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscription;
+import io.kestrel.config.Tuning;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.LoneFault;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
@@ -43,16 +43,19 @@ class GivingWayTest {
                 new Shape(3, 1, 1, 1, new Tuning(100, 8 << 10, 8 << 10, 512, 1 << 10, 5_000, 1 << 30, 16 << 10)));
         Replica leader = scenario.awaitLeader("bus-1");
         long term = scenario.statusOf(leader).term();
-        var reader = new OutsideReader(scenario, scenario.output(leader, "results-1").last());
+        var reader =
+                new OutsideReader(scenario, scenario.output(leader, "results-1").last());
         scenario.waitSeconds(1);
 
         scenario.world.network().cut(List.of(leader.host()), List.of(reader.host));
         for (int round = 0; round < 3; round++) {
             scenario.exchange.traders().send(50);
             scenario.waitSeconds(1);
-            assertThat(reader.read).isEqualTo(scenario.output(leader, "results-1").last());
+            assertThat(reader.read)
+                    .isEqualTo(scenario.output(leader, "results-1").last());
         }
-        scenario.peersOf(leader).forEach(peer -> scenario.world.network().cut(List.of(peer.host()), List.of(reader.host)));
+        scenario.peersOf(leader)
+                .forEach(peer -> scenario.world.network().cut(List.of(peer.host()), List.of(reader.host)));
         scenario.world.network().mend(List.of(leader.host()), List.of(reader.host));
         scenario.exchange.traders().send(50);
         scenario.waitSeconds(1);
@@ -159,7 +162,8 @@ class GivingWayTest {
             read = start;
             host = scenario.world.addHost("reader", (platform, disk, scratchpad) -> {
                 Key key = new Key(new Identity(Scope.READ, "reader", 0), "");
-                var subscription = new Subscription(platform, scenario.group("bus-1").members(), key, "results-1");
+                var subscription =
+                        new Subscription(platform, scenario.group("bus-1").members(), key, "results-1");
                 subscription.read(Chain.after(start), this);
                 platform.add(nowNs -> {
                     subscription.poll(nowNs);

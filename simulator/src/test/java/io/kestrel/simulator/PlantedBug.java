@@ -11,7 +11,7 @@ enum PlantedBug {
             "if (screen(session, stream, attempt, fence.epoch())) { answer(session, stream, attempt, null);"),
     FENCE_LOST_IN_A_SNAPSHOT("stream/Inlet", "fence = state.fence();", "fence = UNFENCED;"),
     NO_CHECK_OF_THE_PREVIOUS_ID("stream/Inlet", "if (!block.after().equals(tail))", "if (false)"),
-    NO_CHECK_OF_THE_QUORUM("replication/Leader", "nowNs - follower.heardNs < 3 * timeoutNs", "true"),
+    NO_CHECK_OF_THE_QUORUM("replication/Leader", "follower.isHeard(nowNs)", "true"),
     TRIM_ON_PUBLICATION("stream/Publisher", "Math.min(consumed, publishedId)", "publishedId"),
     TRIM_AT_THE_FASTEST_CONSUMER("bus/BusMachine", "Collections.min(", "Collections.max("),
     RANGE_SKIPS_WHAT_IS_TRIMMED(

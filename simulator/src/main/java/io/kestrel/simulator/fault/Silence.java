@@ -1,9 +1,8 @@
 package io.kestrel.simulator.fault;
 
-import java.util.stream.Stream;
-import io.kestrel.protocol.Position;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.exchange.Exchange;
@@ -12,6 +11,7 @@ import io.kestrel.simulator.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Bounds the time from a request until it is answered, and all that it caused has reached the bus's reader. */
 public final class Silence {
