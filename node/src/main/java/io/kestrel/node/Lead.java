@@ -35,10 +35,6 @@ final class Lead {
                 announced.term(), announced.leading(), announced.members(), replica.isFollowing()));
     }
 
-    void onWatch(Session session) {
-        onWatch(session, new NodeMessage.Watch(false));
-    }
-
     /** Called before anything that a leader alone may do, so that nothing is done under a term that has ended. */
     void notice() {
         boolean changed =

@@ -65,6 +65,24 @@ class GivingWayTest {
     }
 
     @Test
+    void anOutsideCallerCausesNoElection() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("oms-1");
+        long term = scenario.statusOf(leader).term();
+
+        scenario.world
+                .network()
+                .cut(
+                        List.of(leader.host()),
+                        List.of(scenario.exchange.operator().host()));
+        scenario.exchange.query();
+        scenario.waitSeconds(3);
+
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aLeaderStaysIfNoMemberReachesMore() {
         var scenario = new Scenario(3);
         Replica leader = scenario.awaitLeader("oms-1");

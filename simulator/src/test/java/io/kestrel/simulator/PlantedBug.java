@@ -46,6 +46,31 @@ enum PlantedBug {
             "endorsed && !replica.agreement.isDisputed()",
             "replica.applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
+    UNCOMPARED_STATE_LEADS(
+            "replication/Leader",
+            "confirmedIndex > 0 &&",
+            "",
+            () -> new ReplayTest().aStateThatWasNeverComparedWaitsForTheReplay()),
+    CHANGE_WHILE_IDLE_UNNOTICED(
+            "replication/Agreement",
+            "!afterCommands &&",
+            "false &&",
+            () -> new ReplayTest().aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays()),
+    LEADER_WAITS_FOR_A_REPLAY(
+            "replication/Leader",
+            "&& isMajorityReplaying()",
+            "&& false",
+            () -> new ReplayTest().outputDoesNotWaitForAFollowersReplay(false)),
+    LOGGED_DIGESTS_IGNORED(
+            "replication/Agreement",
+            "confirm(logged);",
+            "",
+            () -> new ReplayTest().afterAPowerCutTheLogVouchesForTheOnlyMemberThatHasReplayedIt()),
+    OUTSIDER_MOVES_THE_LEADER(
+            "node/Detour",
+            "caller.scope() == Scope.NODE",
+            "true",
+            () -> new GivingWayTest().anOutsideCallerCausesNoElection()),
     TRIM_FORGOTTEN_AT_A_RESTART(
             "stream/MessageBuffer",
             "files.write(trimNote);",
