@@ -29,6 +29,12 @@ enum PlantedBug {
             "request.number != getLong(account, Accounts.LAST_REQUEST) + 1",
             "(request.number - getLong(account, Accounts.LAST_REQUEST)) >>> 1 != 0"),
     PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "buys ? improvement : 0", "0"),
+    QUOTE_AT_THE_BASES_SCALE("oms/Collateral", "venue.quoteUnits(instrument)", "venue.baseUnits(instrument)"),
+    AMEND_FORGETS_ITS_FILLS("matching/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
+    LARGER_AMEND_KEEPS_ITS_PLACE("matching/Matcher", "open > openBefore ||", ""),
+    FILL_RELEASES_WHAT_AN_AMEND_NEEDS("oms/Collateral", "if (amends.dearest(order) == Pool.NONE)", "if (true)"),
+    TRANSFER_LEFT_OUT_OF_THE_CHANGES(
+            "oms/ChangeWriter", "effects.forEach(", "effects.stream().skip(entry.number() % 32 == 0 ? 1 : 0).forEach("),
 
     // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.
     RECOVERING_NODE_COUNTS_TOWARDS_A_COMMIT(
