@@ -61,6 +61,7 @@ public final class Kestrel {
             TradingCommands.Halt.class,
             TradingCommands.CancelOnly.class,
             TradingCommands.Resume.class,
+            TradingCommands.ClearAlarm.class,
             TradingCommands.StopAccount.class,
             TradingCommands.ResumeAccount.class,
             TradingCommands.Limits.class,
