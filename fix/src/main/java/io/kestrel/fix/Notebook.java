@@ -101,7 +101,7 @@ final class Notebook {
         wanted = false;
         begunSaves++;
         session.call(new OmsCall.StoreNotes(session.account(), token, notes), reply -> {
-            if (reply instanceof OmsReply.Done) {
+            if (!(reply instanceof OmsReply.Failed)) {
                 finishedSaves++;
                 then.run();
             } else {
