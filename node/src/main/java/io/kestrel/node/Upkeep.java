@@ -7,6 +7,7 @@ import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Streams;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Rehearsal;
 import java.io.IOException;
@@ -23,6 +24,9 @@ final class Upkeep {
     private final Valve valve;
     private final Disk disk;
     private final SnapshotDownloads downloads;
+
+    /** What a forced admission gives up, until this node has led. */
+    private List<NodeStatus.Input> published = List.of();
 
     Upkeep(Parts parts, Valve valve, Disk disk) {
         this.parts = parts;
@@ -42,6 +46,8 @@ final class Upkeep {
             downloads.onRead(session, read);
         } else if (request instanceof NodeMessage.Rehearse rehearse) {
             refusal = rehearse(rehearse.tails(), reply);
+        } else if (request instanceof NodeMessage.GoOnFrom given) {
+            refusal = goOnFrom(given.published(), reply);
         } else if (!parts.replica().isLeading()) {
             refusal = parts.replica().name() + " is not the leader";
         } else if (request instanceof NodeMessage.HoldInput hold) {
@@ -60,7 +66,10 @@ final class Upkeep {
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
             parts.proposer().propose(new LogCommand.StartRules(Rules.BASELINE), applied -> {});
         }
-        parts.proposer().propose(new LogCommand.StartEra(Eras.of(parts.replica().term())), applied -> {});
+        parts.proposer()
+                .propose(
+                        new LogCommand.StartEra(Eras.of(parts.replica().term()), published),
+                        applied -> published = List.of());
     }
 
     void forget(Session session) {
@@ -76,6 +85,17 @@ final class Upkeep {
                 .propose(
                         new LogCommand.Note(by, "held the input for " + millis + " ms"),
                         applied -> reply.accept(NOTHING));
+        return "";
+    }
+
+    private String goOnFrom(List<NodeStatus.Input> tails, Consumer<DirectBuffer> reply) {
+        String changes = Streams.changes(Streams.source(parts.group()));
+        if (!parts.kind().equals("oms")
+                || !tails.stream().allMatch(tail -> tail.name().equals(changes))) {
+            return "only order management can give up what it has published, and only its changes";
+        }
+        published = tails;
+        reply.accept(NOTHING);
         return "";
     }
 

@@ -28,7 +28,7 @@ enum PlantedBug {
             "oms/RequestDesk",
             "request.number != getLong(account, Accounts.LAST_REQUEST) + 1",
             "(request.number - getLong(account, Accounts.LAST_REQUEST)) >>> 1 != 0"),
-    PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "buys ? improvement : 0", "0"),
+    PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "freed, freed - paid);", "freed, 0);"),
     QUOTE_AT_THE_BASES_SCALE("oms/Collateral", "venue.quoteUnits(instrument)", "venue.baseUnits(instrument)"),
     AMEND_FORGETS_ITS_FILLS("matching/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
     LARGER_AMEND_KEEPS_ITS_PLACE("matching/Matcher", "open > openBefore ||", ""),

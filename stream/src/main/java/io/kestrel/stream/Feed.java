@@ -53,7 +53,8 @@ public final class Feed {
 
     public void end(NodeMessage.Absence cause) {
         over = true;
-        reader.accept(new NodeMessage.Unavailable(request.subscription(), cause, buffer.trimmedId(), buffer.lastId()));
+        reader.accept(new NodeMessage.Unavailable(
+                request.subscription(), cause, buffer.trimmedId(), buffer.lastId(), buffer.holes()));
     }
 
     /** Returns whether more could be sent at once. */
