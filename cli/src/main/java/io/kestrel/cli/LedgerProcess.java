@@ -24,8 +24,9 @@ final class LedgerProcess {
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
             RevokedKeys revoked = start.followRevocations();
+            var revocations = new Ledger.Revocations(revoked::contains, revoked::isKnown);
             Ledger ledger = loop.call(
-                    () -> new Ledger(loop, start.config(), start.node().name(), bus, revoked::contains));
+                    () -> new Ledger(loop, start.config(), start.node().name(), bus, connections::node, revocations));
             start.watch().onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));
             start.probes().add(loop, ledger::measure);
             start.serve(revoked);

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.NewLedgers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -22,8 +23,15 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Optional<Path> newDir = target.newDir();
+        if (newDir.isEmpty()) {
+            try (Cluster old = target.open()) {
+                layout.requireAgreement(old);
+                NewLedgers.addIfLocal(old)
+                        .forEach(ledger -> System.out.println(
+                                "added " + ledger.name() + " to the cluster's file, as the record had only one copy"));
+            }
+        }
         try (Cluster cluster = newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLayout()) : target.open()) {
-            layout.requireAgreement(cluster);
             ClusterStatus status = cluster.up();
             StatusCommand.loadClasses(status);
             System.out.print(StatusTable.of(status));

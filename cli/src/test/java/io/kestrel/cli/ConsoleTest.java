@@ -32,7 +32,7 @@ class ConsoleTest {
                 String url = requireNonNull(console.inputReader().readLine()).replace("The console is at ", "");
                 assertThat(url).matches("http://127.0.0.1:" + (local.port() + 71) + "/[0-9a-f-]{36}/");
                 browser.open(url);
-                browser.await("#verdict", "All 12 nodes are working");
+                browser.await("#verdict", "All 14 nodes are working");
                 browser.await("#rates .legend .requests", "^[1-9]");
                 browser.await("#rates .legend .trades", "^[1-9]");
                 browser.await("#waits .legend .p99Ms", "[0-9] m?s");
@@ -54,8 +54,10 @@ class ConsoleTest {
                 // The driver refuses this before it connects, and quotes the value.
                 String nowhere = "jdbc_url = 'jdbc:postgresql://127.0.0.1:" + (local.port() + 72) + "/x?sslmode="
                         + URLEncoder.encode(MARKUP, StandardCharsets.UTF_8) + "'\n";
+                // With two ledgers left, the trim would go on without this one.
+                local.ok("stop ledger-2");
                 restartLedger(local, file.replace(ledger, ledger + nowhere));
-                browser.await("#stream-trades-1.bad", "ledger is [0-9,]+ behind; nothing consumed for");
+                browser.await("#stream-trades-1.bad", "ledger-. is [0-9,]+ behind; nothing consumed for");
                 browser.await("#group-ledger .note", MARKUP);
                 assertThat(browser.evaluate("document.querySelector('#planted') === null")
                                 .asBoolean())
@@ -63,6 +65,7 @@ class ConsoleTest {
                 assertThat(browser.complaints())
                         .allMatch(complaint -> complaint.contains("view.json") && complaint.contains("503"));
                 restartLedger(local, file);
+                local.ok("start ledger-2");
                 trading.verify();
             } finally {
                 console.destroy();

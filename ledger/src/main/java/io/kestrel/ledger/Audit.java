@@ -1,26 +1,47 @@
 package io.kestrel.ledger;
 
-import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Position;
-import java.time.Duration;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * A ledger's check of its own rows. With no fault, the rows are exactly the messages that give {@code cursor}, so
- * comparing that with the stream's position at the same ID checks every trade.
+ * A ledger's check of its own rows. With no fault, they are exactly the messages up to {@code cursor} that are in no
+ * gap, so comparing that with the stream's position at the same ID checks them all.
  *
  * @param fault what is wrong with the rows; empty if nothing is
  */
-public record Audit(String stream, Position cursor, String fault) {
-    public static final Codec<Audit> CODEC = Codec.of(Audit.class);
+public record Audit(String stream, Position cursor, long rows, List<Gap> gaps, String fault) {
+    static final Codec<Audit> CODEC = Codec.of(Audit.class);
 
-    /** Has a ledger read all its rows of {@code trades-N}. */
-    public static Audit of(NodeClient ledger, int omsGroup, Duration timeout) {
-        return CODEC.decode(ledger.query(Query.CODEC.encode(new Query(omsGroup)), timeout));
+    /** Each piece is a transaction of its own, as a long one would keep SQLite from reusing its log. */
+    static Audit take(Tables tables, String stream) throws SQLException {
+        Position cursor = tables.in(stream, PostedStream::cursor);
+        List<Gap> gaps = new ArrayList<>();
+        long held = 0;
+        for (long id = 0; id < cursor.id(); ) {
+            long afterId = id;
+            Piece piece = tables.in(stream, posted -> posted.read(afterId));
+            if (piece instanceof Piece.Held next) {
+                id = Math.min(next.block().last().id(), cursor.id());
+                held += id - afterId;
+            } else if (piece instanceof Piece.Missing missing) {
+                if (missing.gap().cause() == Gap.Cause.DAMAGED) {
+                    return new Audit(stream, cursor, held, gaps, damage(stream, missing.gap()));
+                }
+                gaps.add(missing.gap());
+                id = missing.gap().to().id();
+            } else {
+                throw new SQLException("the database has gone back during the audit");
+            }
+        }
+        long rows = tables.in(stream, posted -> posted.rowsThrough(cursor.id()));
+        String fault = rows == held ? "" : "it has " + rows + " rows of " + stream + ", but has posted " + held;
+        return new Audit(stream, cursor, rows, gaps, fault);
     }
 
-    /** The body of the query that a ledger answers with an audit. */
-    record Query(int omsGroup) {
-        static final Codec<Query> CODEC = Codec.of(Query.class);
+    private static String damage(String stream, Gap gap) {
+        return "among " + gap.range() + " of " + stream + ", a row is missing or does not give the stream's checksum";
     }
 }

@@ -3,51 +3,77 @@ package io.kestrel.ledger;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.List;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
-/** Writes straight to a stopped ledger's database, for a restore that has no bus to deliver the backup's trades. */
+/** Writes one stream straight to a stopped ledger's database, for a restore. It never takes a sound row away. */
 public final class Backfill implements AutoCloseable {
-    private final TradeTable table;
+    private final Tables tables;
+    private final String stream;
 
-    public Backfill(NodeConfig ledger, String cluster, int omsGroup) throws SQLException {
-        table = TradeTable.open(Database.of(ledger), cluster, omsGroup);
+    public Backfill(NodeConfig ledger, String cluster, String stream) {
+        this.tables = new Tables(Database.of(ledger), cluster);
+        this.stream = stream;
+    }
+
+    public Backfill(NodeConfig ledger, String cluster, int omsGroup) {
+        this(ledger, cluster, Streams.trades(omsGroup));
     }
 
     public Position cursor() throws SQLException {
-        return table.cursor();
+        return tables.in(stream, PostedStream::cursor);
+    }
+
+    /** Adds whatever the database lacks of an {@link Export}. */
+    public void load(InputStream export) throws IOException, SQLException {
+        Export.read(export, piece -> {
+            if (piece instanceof Piece.Held held) {
+                post(held.block());
+            } else if (piece instanceof Piece.Missing missing) {
+                skipTo(missing.gap().to());
+            }
+        });
     }
 
     /** Records a gap up to this position, unless the cursor is there already. */
     public void skipTo(Position position) throws SQLException {
         Position cursor = cursor();
         if (cursor.id() < position.id()) {
-            table.skip(cursor, position);
+            require(tables.in(stream, posted -> posted.skip(new Gap(cursor, position, Gap.Cause.RESTORE))), cursor);
         }
     }
 
-    /** Posts whatever part of the block follows the cursor, which must not be before the block. */
+    /** Posts whatever the database lacks of a block, which must not start beyond the cursor. */
     public void post(Block block) throws SQLException {
-        Position cursor = cursor();
-        if (cursor.id() >= block.last().id()) {
-            return;
-        }
-        DirectBuffer messages = block.messages();
-        int at = 0;
-        for (long id = block.after().id(); id < cursor.id(); id++) {
-            at += 1 + (messages.getByte(at) & 0xFF);
-        }
-        Block rest = new Block(cursor, block.last(), new UnsafeBuffer(messages, at, messages.capacity() - at));
-        if (!rest.isIntact() || !table.post(List.of(rest))) {
-            throw new SQLException(
-                    "the trades through ID " + cursor.id() + " are not the backup's, or another ledger is posting");
+        long id = block.after().id();
+        while (id < block.last().id()) {
+            long afterId = id;
+            Block rest = Blocks.slice(block, afterId, Long.MAX_VALUE);
+            Piece stored = tables.in(stream, posted -> posted.read(afterId));
+            if (stored instanceof Piece.Held held) {
+                require(held.block().after().equals(rest.after()), rest.after());
+                id = held.block().last().id();
+            } else if (stored instanceof Piece.Missing missing) {
+                id = tables.in(stream, posted -> posted.replace(missing.gap(), rest));
+            } else {
+                require(tables.in(stream, posted -> posted.post(List.of(rest))), rest.after());
+                return;
+            }
         }
     }
 
     @Override
-    public void close() throws SQLException {
-        table.close();
+    public void close() {
+        tables.close();
+    }
+
+    private void require(boolean agrees, Position at) throws SQLException {
+        if (!agrees) {
+            throw new SQLException(
+                    stream + " through ID " + at.id() + " is not the backup's, or another ledger is posting");
+        }
     }
 }

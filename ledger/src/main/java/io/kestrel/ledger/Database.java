@@ -1,84 +1,70 @@
 package io.kestrel.ledger;
 
 import io.kestrel.config.NodeConfig;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.Properties;
 
-/** Where a ledger keeps its trades, and what that kind of database needs so that a commit is durable. */
-final class Database {
-    private static final String SQLITE = "jdbc:sqlite:";
-    private static final String POSTGRESQL = "jdbc:postgresql:";
-
-    private final String url;
-    private final List<String> settings;
-    private final String tableOptions;
-
-    private Database(String url, List<String> settings, String tableOptions) {
-        this.url = url;
-        this.settings = settings;
-        this.tableOptions = tableOptions;
-    }
-
+/** Where a ledger keeps the record, and what differs between the kinds of database. */
+abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     /** The database that a ledger is configured with, or else a SQLite file in its data folder. */
     static Database of(NodeConfig ledger) {
-        return ledger.jdbcUrl().isEmpty() ? embedded(ledger.dataDir()) : at(ledger.jdbcUrl());
+        return ledger.jdbcUrl().isEmpty()
+                ? at(SqliteDatabase.PREFIX
+                        + ledger.dataDir().resolve("ledger.db").toUri())
+                : at(ledger.jdbcUrl());
     }
 
-    private static Database embedded(Path dataDir) {
-        try {
-            return at(SQLITE
-                    + Files.createDirectories(dataDir).resolve("ledger.db").toUri());
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot create the ledger's folder " + dataDir, e);
-        }
-    }
-
-    /** A SQLite or PostgreSQL database. The URL may hold a password, so no message repeats it. */
+    /** The URL may hold a password, so no message repeats it. */
     static Database at(String jdbcUrl) {
-        if (jdbcUrl.startsWith(SQLITE)) {
-            return new Database(
-                    jdbcUrl,
-                    List.of(
-                            "PRAGMA busy_timeout = 10000",
-                            "PRAGMA journal_mode = WAL",
-                            "PRAGMA synchronous = FULL",
-                            "PRAGMA wal_autocheckpoint = 4000"),
-                    " WITHOUT ROWID");
+        if (jdbcUrl.startsWith(SqliteDatabase.PREFIX)) {
+            return new SqliteDatabase(jdbcUrl);
         }
-        if (jdbcUrl.startsWith(POSTGRESQL)) {
-            // The timeout frees the cursor's row from a frozen ledger, so that a second one can carry on.
-            return new Database(
-                    jdbcUrl,
-                    List.of("SET synchronous_commit = on", "SET idle_in_transaction_session_timeout = '10s'"),
-                    "");
+        if (jdbcUrl.startsWith(PostgresDatabase.PREFIX)) {
+            return new PostgresDatabase(jdbcUrl);
         }
-        throw new IllegalArgumentException("the ledger's database URL must start with " + SQLITE + " or " + POSTGRESQL);
+        throw new IllegalArgumentException("the ledger's database URL must start with " + SqliteDatabase.PREFIX + " or "
+                + PostgresDatabase.PREFIX);
     }
 
-    /** A connection on which each transaction must be committed. */
-    Connection connect() throws SQLException {
-        Connection connection = DriverManager.getDriver(url).connect(url, new Properties());
+    /** A connection on which each transaction must be committed, and is then durable. */
+    abstract Connection connect() throws SQLException;
+
+    abstract Schema schema();
+
+    /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. */
+    abstract String server(Connection connection) throws SQLException;
+
+    /** Closes every connection if they no longer lead to the stored data. */
+    void checkStorage() throws SQLException {}
+
+    /** Whether an error means that the storage is beyond repair, so that only {@link #setAside} helps. */
+    boolean isCorruption(SQLException error) {
+        return false;
+    }
+
+    /** Keeps the storage that a connection found corrupt under another name, so that the next one starts empty. */
+    void setAside(Connection finder) throws SQLException {}
+
+    static Connection open(String url) throws SQLException {
+        return DriverManager.getDriver(url).connect(url, new Properties());
+    }
+
+    static void configure(Connection connection, String... settings) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             for (String setting : settings) {
                 statement.execute(setting);
             }
             connection.setAutoCommit(false);
-            return connection;
-        } catch (SQLException e) {
-            connection.close();
-            throw e;
         }
     }
 
-    String tableOptions() {
-        return tableOptions;
+    /** One line. A failed batch repeats its whole statement, while its cause says what went wrong. */
+    static String explain(Exception error) {
+        Throwable cause = error instanceof BatchUpdateException && error.getCause() != null ? error.getCause() : error;
+        return String.valueOf(cause.getMessage()).replaceAll("\\s+", " ");
     }
 }

@@ -1,48 +1,52 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Block;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 
-/** The ranges of one stream's IDs that a restore has passed over. */
-record Gaps(Connection connection, int omsGroup) {
-    static final String CREATE = """
-            CREATE TABLE IF NOT EXISTS gaps (
-                oms_group INTEGER NOT NULL, from_id BIGINT NOT NULL, from_checksum BIGINT NOT NULL,
-                to_id BIGINT NOT NULL, to_checksum BIGINT NOT NULL, PRIMARY KEY (oms_group, from_id))""";
-
-    /** There are no rows after {@code from}, through {@code to}. */
-    record Gap(Position from, Position to) {}
-
+/** One stream's stored gaps. */
+record Gaps(Connection connection, String table, int omsGroup) {
     void add(Gap gap) throws SQLException {
-        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)")) {
-            insert.setInt(1, omsGroup);
-            insert.setLong(2, gap.from.id());
-            insert.setLong(3, Integer.toUnsignedLong(gap.from.checksum()));
-            insert.setLong(4, gap.to.id());
-            insert.setLong(5, Integer.toUnsignedLong(gap.to.checksum()));
-            insert.executeUpdate();
+        if (gap.from().id() < gap.to().id()) {
+            Sql.update(
+                    connection,
+                    "INSERT INTO " + table + " VALUES (?, ?, ?, ?, ?, ?)",
+                    omsGroup,
+                    gap.from().id(),
+                    Sql.checksum(gap.from()),
+                    gap.to().id(),
+                    Sql.checksum(gap.to()),
+                    gap.cause() == Gap.Cause.RESTORE ? "restore" : "lost");
         }
     }
 
-    List<Gap> through(long lastId) throws SQLException {
-        List<Gap> gaps = new ArrayList<>();
-        try (PreparedStatement select = connection.prepareStatement(
-                "SELECT from_id, from_checksum, to_id, to_checksum FROM gaps WHERE oms_group = ? AND to_id <= ? ORDER BY from_id")) {
-            select.setInt(1, omsGroup);
-            select.setLong(2, lastId);
-            try (ResultSet row = select.executeQuery()) {
-                while (row.next()) {
-                    gaps.add(new Gap(
-                            new Position(row.getLong(1), (int) row.getLong(2)),
-                            new Position(row.getLong(3), (int) row.getLong(4))));
-                }
+    /** Takes a block's IDs out of the gaps. */
+    void fill(Block block) throws SQLException {
+        for (Gap gap : all()) {
+            if (gap.from().id() < block.last().id()
+                    && block.after().id() < gap.to().id()) {
+                Sql.update(
+                        connection,
+                        "DELETE FROM " + table + " WHERE oms_group = ? AND from_id = ?",
+                        omsGroup,
+                        gap.from().id());
+                add(new Gap(gap.from(), block.after(), gap.cause()));
+                add(new Gap(block.last(), gap.to(), gap.cause()));
             }
         }
-        return gaps;
+    }
+
+    /** In the order of their IDs. */
+    List<Gap> all() throws SQLException {
+        return Sql.list(
+                connection,
+                "SELECT from_id, from_checksum, to_id, to_checksum, cause FROM " + table
+                        + " WHERE oms_group = ? ORDER BY from_id",
+                row -> new Gap(
+                        Sql.position(row, 1),
+                        Sql.position(row, 3),
+                        "restore".equals(row.getString(5)) ? Gap.Cause.RESTORE : Gap.Cause.LOST),
+                omsGroup);
     }
 }

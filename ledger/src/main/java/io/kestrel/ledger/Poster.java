@@ -3,139 +3,178 @@ package io.kestrel.ledger;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Streams;
-import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one stream's trades from the bus into the database, in blocking steps. The database's cursor is the only truth:
- * after any failure, even of a commit whose outcome is unknown, reading starts again from there.
+ * Moves one stream into the database, in blocking steps: from the bus, or from other ledgers where the bus has trimmed
+ * it. The database's cursor is the only truth. It is read at every step, since a failover may take it back unasked.
  */
 final class Poster implements AutoCloseable {
-    static final String CONSUMER = "ledger";
-
     /** Each transaction costs a sync, on a disk that the replicas may share. */
     private static final long STEP_NS = 50_000_000;
 
-    private static final long CONFIRM_NS = 200_000_000;
     private static final long RETRY_NS = 500_000_000;
-    private static final long MAX_TRADES_A_STEP = 100_000;
+    private static final long MAX_MESSAGES_A_STEP = 100_000;
     private static final Duration BUS_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Where a stream's posted trades end, and why posting is held up, if it is. */
-    record Progress(Position cursor, String trouble) {}
+    /**
+     * The outcome of a step.
+     *
+     * @param held whether the database was seen to hold the cursor
+     * @param server see {@link Database#server}
+     * @param trouble why the ledger is not following the bus; empty if it is
+     * @param incident what this step has found wrong with the database; empty if nothing
+     */
+    record Progress(Position cursor, boolean held, String server, String trouble, String incident) {
+        static final Progress NONE = new Progress(Position.START, false, "", "opening the database", "");
+    }
 
-    private final Database database;
+    private final Tables tables;
     private final Bus bus;
-    private final String cluster;
-    private final int omsGroup;
+    private final RecordSource peers;
     private final String stream;
     private final List<Block> batch = new ArrayList<>();
-    private @Nullable TradeTable table;
     private @Nullable StreamReader reader;
     private Position cursor = Position.START;
-    private boolean registered;
-    private long confirmedId;
-    private long confirmedNs = System.nanoTime();
-    private String busTrouble = "";
 
-    Poster(Database database, Bus bus, String cluster, int omsGroup) {
-        this.database = database;
+    /** The bus's trim point, when it was last found to be beyond the cursor. */
+    private Position trimmed = Position.START;
+
+    private String incident = "";
+
+    Poster(Tables tables, Bus bus, RecordSource peers, String stream) {
+        this.tables = tables;
         this.bus = bus;
-        this.cluster = cluster;
-        this.omsGroup = omsGroup;
-        this.stream = Streams.trades(omsGroup);
+        this.peers = peers;
+        this.stream = stream;
     }
 
     Progress step() {
+        incident = "";
         try {
-            postNextBatch();
-            confirm();
-            return new Progress(cursor, busTrouble);
+            readCursor();
+            if (isRebuilding()) {
+                copyFromPeers();
+            } else {
+                postFromBus();
+            }
+            String trouble = isRebuilding() ? "copying IDs up to " + trimmed.id() + " from other ledgers" : "";
+            return new Progress(cursor, true, tables.server(), trouble, incident);
         } catch (SQLException | KestrelException | MalformedException e) {
-            close();
+            closeReader();
             LockSupport.parkNanos(RETRY_NS);
-            // A failed batch repeats its whole statement, while its cause says what went wrong.
-            Throwable cause = e instanceof BatchUpdateException && e.getCause() != null ? e.getCause() : e;
-            return new Progress(cursor, String.valueOf(cause.getMessage()).replaceAll("\\s+", " "));
+            return new Progress(cursor, false, tables.server(), Database.explain(e), incident);
         }
     }
 
     @Override
     public void close() {
         closeReader();
-        TradeTable closing = table;
-        table = null;
-        try {
-            if (closing != null) {
-                closing.close();
-            }
-        } catch (SQLException ignored) {
-            // A connection that cannot be closed is already lost, and its transaction with it.
+        tables.close();
+    }
+
+    private boolean isRebuilding() {
+        return cursor.id() < trimmed.id();
+    }
+
+    private void readCursor() throws SQLException {
+        Position stored = tables.in(stream, PostedStream::cursor);
+        if (stored.id() < cursor.id()) {
+            incident = "the database went back from ID " + cursor.id() + " to " + stored.id();
+        }
+        if (!stored.equals(cursor)) {
+            closeReader();
+            cursor = stored;
         }
     }
 
-    private void postNextBatch() throws SQLException {
-        if (table == null) {
-            table = TradeTable.open(database, cluster, omsGroup);
-        }
+    private void postFromBus() throws SQLException {
         if (reader == null) {
-            cursor = table.cursor();
             reader = bus.read(stream, Chain.after(cursor));
         }
-        gather(reader);
+        batch.clear();
+        try {
+            gather(reader);
+        } catch (RangeUnavailableException e) {
+            closeReader();
+            trimmed = bus.call(new BusCall.Describe(stream), BUS_TIMEOUT).trimmed();
+            if (!isRebuilding()) {
+                throw e;
+            }
+            if (incident.isEmpty()) {
+                incident = "the database ended at ID " + cursor.id() + ", before the bus's trim point";
+            }
+        }
+        postBatch();
+    }
+
+    private void gather(StreamReader from) {
+        long endNs = System.nanoTime() + STEP_NS;
+        long messages = 0;
+        for (long leftNs = STEP_NS; leftNs > 0 && messages < MAX_MESSAGES_A_STEP; leftNs = endNs - System.nanoTime()) {
+            Block block = from.poll(Duration.ofNanos(leftNs));
+            if (block != null) {
+                batch.add(block);
+                messages += block.count();
+            }
+        }
+    }
+
+    private void copyFromPeers() throws SQLException {
+        batch.clear();
+        Chain chain = Chain.after(cursor);
+        long endNs = System.nanoTime() + STEP_NS;
+        do {
+            Piece piece = peers.read(stream, chain.lastId());
+            if (!(piece instanceof Piece.Held held)) {
+                if (batch.isEmpty()) {
+                    passOver(piece);
+                }
+                break;
+            }
+            Optional<KestrelException> fault = chain.advance(stream, held.block());
+            if (fault.isPresent()) {
+                throw fault.get();
+            }
+            batch.add(held.block());
+        } while (chain.lastId() < trimmed.id() && System.nanoTime() - endNs < 0);
+        postBatch();
+    }
+
+    /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
+    private void passOver(Piece piece) throws SQLException {
+        if (piece instanceof Piece.End end && !end.unanswered().isEmpty()) {
+            throw new KestrelException(
+                    "waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + end.unanswered());
+        }
+        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, Gap.Cause.LOST);
+        Gap gap = new Gap(cursor, theirs.to().id() < trimmed.id() ? theirs.to() : trimmed, theirs.cause());
+        if (tables.in(stream, posted -> posted.skip(gap))) {
+            cursor = gap.to();
+        }
+    }
+
+    private void postBatch() throws SQLException {
         if (batch.isEmpty()) {
             return;
         }
-        if (table.post(batch)) {
+        if (tables.in(stream, posted -> posted.post(batch))) {
             cursor = batch.get(batch.size() - 1).last();
         } else {
             closeReader();
         }
-    }
-
-    private void gather(StreamReader from) {
-        batch.clear();
-        long endNs = System.nanoTime() + STEP_NS;
-        long trades = 0;
-        for (long leftNs = STEP_NS; leftNs > 0 && trades < MAX_TRADES_A_STEP; leftNs = endNs - System.nanoTime()) {
-            Block block = from.poll(Duration.ofNanos(leftNs));
-            if (block != null) {
-                batch.add(block);
-                trades += block.count();
-            }
-        }
-    }
-
-    /** Lets the bus trim. It only ever hears of a cursor that the database has committed. */
-    private void confirm() {
-        if (System.nanoTime() - confirmedNs < CONFIRM_NS) {
-            return;
-        }
-        try {
-            if (!registered) {
-                bus.call(new BusCall.Register(stream, CONSUMER), BUS_TIMEOUT);
-                registered = true;
-            }
-            if (cursor.id() > confirmedId) {
-                bus.call(new BusCall.Commit(stream, CONSUMER, cursor.id()), BUS_TIMEOUT);
-                confirmedId = cursor.id();
-            }
-            busTrouble = "";
-        } catch (KestrelException e) {
-            busTrouble = "the bus has not taken the cursor: " + e.getMessage();
-        }
-        confirmedNs = System.nanoTime();
     }
 
     private void closeReader() {

@@ -2,9 +2,11 @@ package io.kestrel.ledger;
 
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
+import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
@@ -12,19 +14,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A bus that holds the same seeded trades in every process, and hands them out in blocks of uneven size. */
 final class GeneratedBus implements Bus {
+    /** The trades up to here are as 0.1.0 wrote them. */
+    static final int LAST_OLD_ID = 9_000;
+
     private final long lastId;
     private final long pauseNs;
-    private final LongConsumer commits;
+    private Position trimmed = Position.START;
 
-    GeneratedBus(long lastId, long pauseNs, LongConsumer commits) {
+    GeneratedBus(long lastId, long pauseNs) {
         this.lastId = lastId;
         this.pauseNs = pauseNs;
-        this.commits = commits;
+    }
+
+    GeneratedBus trimmedThrough(long id) {
+        trimmed = positionOf(id);
+        return this;
     }
 
     static Trade trade(long id) {
@@ -37,6 +45,13 @@ final class GeneratedBus implements Bus {
         trade.seller = random.nextInt(1, 400_000);
         trade.price = id % 1_000 == 0 ? Long.MAX_VALUE : random.nextInt(1, 100_000);
         trade.quantity = random.nextInt(1, 1_000);
+        if (id > LAST_OLD_ID) {
+            trade.timeMs = 1_800_000_000_000L + id;
+            trade.generation = 2;
+            trade.takerBuys = random.nextBoolean();
+            trade.buyerRequest = random.nextLong(1, 1L << 40);
+            trade.sellerRequest = random.nextLong(1, 1L << 40);
+        }
         return trade;
     }
 
@@ -60,7 +75,12 @@ final class GeneratedBus implements Bus {
 
             @Override
             public @Nullable Block poll(Duration wait) {
-                int count = (int) Math.min(lastId - position.id(), 1 + position.id() * 31 % 700);
+                if (position.id() < trimmed.id()) {
+                    throw new RangeUnavailableException(stream, NodeMessage.Absence.TRIMMED, trimmed.id(), lastId);
+                }
+                int count = stream.startsWith("changes")
+                        ? 0
+                        : (int) Math.min(lastId - position.id(), 1 + position.id() * 31 % 700);
                 LockSupport.parkNanos(count == 0 ? wait.toNanos() : pauseNs);
                 if (count == 0) {
                     return null;
@@ -80,10 +100,7 @@ final class GeneratedBus implements Bus {
 
     @Override
     public BusCall.Cursors call(BusCall call, Duration timeout) {
-        if (call instanceof BusCall.Commit commit) {
-            commits.accept(commit.id());
-        }
-        return new BusCall.Cursors("", Position.START, Position.START, List.of());
+        return new BusCall.Cursors("", trimmed, Position.START, List.of());
     }
 
     @Override

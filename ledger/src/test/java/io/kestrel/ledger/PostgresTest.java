@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.TestInstance;
 
 /** Runs a server of its own from Debian's or Ubuntu's package. Without one it is skipped, except in CI. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class PostgresTest extends PostingContract {
+class PostgresTest extends MendingContract {
     private static final Path INSTALLED = Path.of("/usr/lib/postgresql");
 
     private final Path home = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-postgres-" + UUID.randomUUID());
@@ -44,7 +45,7 @@ class PostgresTest extends PostingContract {
             programs = versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
         }
         port = freePort();
-        run("initdb", "--no-sync", "--auth=trust", "--username=ledger");
+        run("initdb", home, "--no-sync", "--auth=trust", "--username=ledger");
         control("start");
     }
 
@@ -58,7 +59,7 @@ class PostgresTest extends PostingContract {
 
     @BeforeEach
     void emptyDatabase() throws SQLException {
-        execute("DROP TABLE IF EXISTS trades, cursors");
+        execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
     }
 
     @Override
@@ -78,21 +79,73 @@ class PostgresTest extends PostingContract {
             assertThat(audit().cursor().id()).isEqualTo(postedId).isPositive();
             while (poster.step().cursor().id() < 300_000) {}
         }
-        assertThat(audit()).isEqualTo(new Audit("trades-1", GeneratedBus.positionOf(300_000), ""));
+        assertThat(audit()).isEqualTo(whole(300_000));
+    }
+
+    @Test
+    void aFailoverToALaggingCopyIsNoticedAndMendedOnAQuietMarket() throws Exception {
+        Path lagging = home.resolveSibling(home.getFileName() + "-lagging");
+        postThrough(0);
+        run(
+                "pg_basebackup",
+                lagging,
+                "--no-sync",
+                "--checkpoint=fast",
+                "--dbname=" + url().substring("jdbc:".length()));
+        try (Poster poster = poster(CLUSTER, 31)) {
+            stepUntil(poster, 31);
+
+            control("stop");
+            IoUtil.delete(home.toFile(), false);
+            Files.move(lagging, home);
+            assertThat(poster.step().held()).isFalse();
+            control("start");
+
+            assertThat(stepUntil(poster, 31)).contains("the database went back from ID 31 to 0");
+        }
+        assertThat(audit()).isEqualTo(whole(31));
+    }
+
+    @Test
+    void aRoleThatCanCreateNothingPostsOnceTheTablesExist() throws SQLException {
+        execute("CREATE ROLE clerk LOGIN; GRANT USAGE ON SCHEMA public TO clerk");
+        createAsOf010();
+        execute("GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO clerk");
+        var asClerk = new Tables(Database.at(url().replace("user=ledger", "user=clerk")), CLUSTER);
+
+        try (Poster poster = new Poster(asClerk, new GeneratedBus(20_000, 0), NOBODY, TRADES)) {
+            assertThat(poster.step().trouble()).contains("must be owner", "kestrel ledger-schema");
+
+            // The statements can be run twice.
+            execute(String.join(";", Schema.forPostgresql()));
+            execute(String.join(";", Schema.forPostgresql()));
+            execute("GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO clerk");
+            stepUntil(poster, 20_000);
+        }
+        assertThat(audit().fault()).isEmpty();
+    }
+
+    @Test
+    void twoDatabasesOfOneServerAreOneCopy() throws SQLException {
+        Database other = Database.at(url().replace("/postgres?", "/template1?").replace("127.0.0.1", "localhost"));
+        try (Poster poster = poster(CLUSTER, 0);
+                Connection connection = other.connect()) {
+            assertThat(poster.step().server()).isNotEmpty().isEqualTo(other.server(connection));
+        }
     }
 
     private void control(String action) throws Exception {
         String options = "-p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories=";
-        run("pg_ctl", action, "--wait", "--mode=immediate", "--log=" + home.resolve("log"), "-o", options);
+        run("pg_ctl", home, action, "--wait", "--mode=immediate", "--log=" + home.resolve("log"), "-o", options);
     }
 
     /** PostgreSQL refuses to run as root. */
-    private void run(String program, String... arguments) throws Exception {
+    private void run(String program, Path folder, String... arguments) throws Exception {
         List<String> command = new ArrayList<>();
         if (System.getProperty("user.name").equals("root")) {
             command.addAll(List.of("runuser", "-u", "postgres", "--"));
         }
-        command.addAll(List.of(programs.resolve(program).toString(), "-D", home.toString()));
+        command.addAll(List.of(programs.resolve(program).toString(), "-D", folder.toString()));
         command.addAll(List.of(arguments));
         Process process = new ProcessBuilder(command)
                 .directory(programs.toFile())

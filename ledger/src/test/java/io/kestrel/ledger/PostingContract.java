@@ -2,6 +2,7 @@ package io.kestrel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Trade;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -21,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 abstract class PostingContract {
     static final String CLUSTER = "test";
+    static final String TRADES = "trades-1";
+    static final RecordSource NOBODY = new Copies(List.of());
 
     @TempDir
     Path folder;
@@ -53,6 +55,12 @@ abstract class PostingContract {
                                 trade.seller,
                                 trade.price,
                                 trade.quantity);
+                assertThat(row.getLong("time_ms")).isEqualTo(trade.timeMs);
+                assertThat(row.getLong("buyer_request")).isEqualTo(trade.buyerRequest);
+                assertThat(row.getLong("seller_request")).isEqualTo(trade.sellerRequest);
+                assertThat(row.getString("taker_side"))
+                        .isEqualTo(trade.timeMs == 0 ? null : trade.takerBuys ? "buy" : "sell");
+                assertThat(row.getString("trade_id")).isEqualTo((trade.timeMs == 0 ? "1-1-" : "2-1-") + 3 * id);
             }
             assertThat(row.next()).isFalse();
         }
@@ -85,12 +93,10 @@ abstract class PostingContract {
 
     @Test
     void theLedgerThatLosesARacePostsNothing() throws SQLException {
-        try (TradeTable first = open();
-                TradeTable second = open()) {
-            assertThat(first.post(List.of(GeneratedBus.block(Position.START, 10))))
-                    .isTrue();
-            assertThat(second.post(List.of(GeneratedBus.block(Position.START, 300))))
-                    .isFalse();
+        try (Tables first = tables();
+                Tables second = tables()) {
+            assertThat(post(first, GeneratedBus.block(Position.START, 10))).isTrue();
+            assertThat(post(second, GeneratedBus.block(Position.START, 300))).isFalse();
         }
 
         assertThat(rows()).isEqualTo(10);
@@ -99,33 +105,30 @@ abstract class PostingContract {
     @Test
     void aFailedInsertLeavesTheCursorAndIsTriedAgain() throws SQLException {
         postThrough(100);
-        execute("INSERT INTO trades VALUES (1, 150, 0, 0, 0, 0, 0, 0, 0)");
-        List<Long> commits = new ArrayList<>();
+        execute("CREATE UNIQUE INDEX obstacle ON trades (oms_group) WHERE id IN (1, 150)");
 
-        try (Poster poster = new Poster(Database.at(url()), new GeneratedBus(200, 0, commits::add), CLUSTER, 1)) {
+        try (Poster poster = poster(CLUSTER, 200)) {
             Poster.Progress stuck = poster.step();
             assertThat(stuck.trouble()).containsIgnoringCase("unique");
             assertThat(stuck.trouble().length()).isLessThan(300);
+            assertThat(stuck.held()).isFalse();
             assertThat(audit().cursor().id()).isEqualTo(100);
 
-            execute("DELETE FROM trades WHERE id = 150");
-            while (commits.isEmpty()) {
-                poster.step();
-            }
+            execute("DROP INDEX obstacle");
+            stepUntil(poster, 200);
         }
-        assertThat(commits).containsExactly(200L);
         assertThat(rows()).isEqualTo(200);
     }
 
     @Test
     void theAuditFindsChangedAndMissingRows() throws SQLException {
         postThrough(25_000);
-        assertThat(audit()).isEqualTo(new Audit("trades-1", GeneratedBus.positionOf(25_000), ""));
+        assertThat(audit()).isEqualTo(whole(25_000));
 
         execute("UPDATE trades SET quantity = quantity + 1 WHERE id = 12345");
-        assertThat(audit().fault()).contains("checksum");
+        assertThat(audit().fault()).contains("IDs 12,289 to 16,384");
         execute("DELETE FROM trades WHERE id = 77");
-        assertThat(audit().fault()).isEqualTo("trade 77 is missing");
+        assertThat(audit().fault()).contains("IDs 1 to 4,096");
     }
 
     @Test
@@ -150,7 +153,7 @@ abstract class PostingContract {
     }
 
     Poster poster(String cluster, long lastId) {
-        return new Poster(Database.at(url()), new GeneratedBus(lastId, 0, id -> {}), cluster, 1);
+        return new Poster(new Tables(Database.at(url()), cluster), new GeneratedBus(lastId, 0), NOBODY, TRADES);
     }
 
     void postThrough(long id) {
@@ -162,8 +165,8 @@ abstract class PostingContract {
     }
 
     Audit audit() throws SQLException {
-        try (TradeTable table = open()) {
-            return table.audit();
+        try (Tables tables = tables()) {
+            return Audit.take(tables, TRADES);
         }
     }
 
@@ -175,17 +178,37 @@ abstract class PostingContract {
         }
     }
 
-    private TradeTable open() throws SQLException {
-        return TradeTable.open(Database.at(url()), CLUSTER, 1);
+    Tables tables() {
+        return new Tables(Database.at(url()), CLUSTER);
+    }
+
+    static Audit whole(long lastId) {
+        return new Audit(TRADES, GeneratedBus.positionOf(lastId), lastId, List.of(), "");
+    }
+
+    static boolean post(Tables tables, Block block) throws SQLException {
+        return tables.in(TRADES, posted -> posted.post(List.of(block)));
+    }
+
+    /** Returns all that the steps said. */
+    static String stepUntil(Poster poster, long id) {
+        StringBuilder said = new StringBuilder();
+        Poster.Progress now;
+        do {
+            now = poster.step();
+            said.append(now.incident()).append(now.trouble());
+        } while (now.cursor().id() != id || !now.trouble().isEmpty());
+        return said.toString();
+    }
+
+    List<String> column(String query) throws SQLException {
+        try (Connection connection = Database.at(url()).connect()) {
+            return Sql.list(connection, query, row -> String.valueOf(row.getString(1)));
+        }
     }
 
     private long rows() throws SQLException {
-        try (Connection connection = Database.at(url()).connect();
-                Statement statement = connection.createStatement();
-                ResultSet count = statement.executeQuery("SELECT COUNT(*) FROM trades")) {
-            count.next();
-            return count.getLong(1);
-        }
+        return Long.parseLong(column("SELECT COUNT(*) FROM trades").get(0));
     }
 
     private Process startLedger() throws IOException {

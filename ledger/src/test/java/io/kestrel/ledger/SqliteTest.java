@@ -15,13 +15,22 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
-class SqliteTest extends PostingContract {
+class SqliteTest extends MendingContract {
     @Override
     String url() {
         return "jdbc:sqlite:" + folder.resolve("ledger.db");
@@ -45,27 +54,101 @@ class SqliteTest extends PostingContract {
                         new NodeConfig("oms-1-a", "oms-1", ledger.address(), folder),
                         new NodeConfig("oms-2-a", "oms-2", ledger.address(), folder)));
         Duration timeout = Duration.ofSeconds(30);
+        Identity revoked = new Identity(Scope.ADMIN, "left", 1);
+        try (Tables tables = new Tables(Database.of(ledger), CLUSTER)) {
+            tables.in(
+                    "changes-2",
+                    posted -> posted.post(
+                            List.of(Histories.changes(List.of(new Change(1, 0, 1, new Change.Revoked(revoked)))))));
+        }
         Position end = GeneratedBus.positionOf(5_000);
 
         try (EventLoop loop = EventLoop.server("ledger-a", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
                 var operator = new Connections(keys.issue(new Identity(Scope.READ, "reader", 1)), Tls.NONE);
+                var publisher = new Connections(keys.issue(new Identity(Scope.PUBLISH, "sender", 1)), Tls.NONE);
+                var former = new Connections(keys.issue(revoked), Tls.NONE);
                 var trader = new Connections(keys.issue(new Identity(Scope.TRADE, "1", 1)), Tls.NONE)) {
-            loop.call(() -> new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0, id -> {}), key -> false));
+            var unheard = new Ledger.Revocations(key -> false, () -> false);
+            loop.call(() -> new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0), operator::node, unheard));
             NodeClient node = operator.node(ledger.member());
             while (!node.status(timeout).inputs().stream()
-                    .allMatch(input -> input.tail().equals(end))) {
+                    .allMatch(input ->
+                            input.name().startsWith("changes") || input.tail().equals(end))) {
                 Thread.sleep(10);
             }
 
             assertThat(node.status(timeout).role()).isEqualTo("serving");
             assertThat(node.status(timeout).inputs())
                     .extracting(NodeStatus.Input::name)
-                    .containsExactly("trades-1", "trades-2");
-            assertThat(Audit.of(node, 2, timeout)).isEqualTo(new Audit("trades-2", end, ""));
+                    .containsExactly("trades-1", "trades-2", "changes-1", "changes-2");
+            assertThat(new LedgerClient(node).audit("trades-2", timeout))
+                    .isEqualTo(new Audit("trades-2", end, 5_000, List.of(), ""));
             assertThat(ledger.dataDir().resolve("ledger.db")).exists();
-            assertThatThrownBy(() -> Audit.of(node, 3, timeout)).hasMessageContaining("does not post trades-3");
+            assertThatThrownBy(() -> new LedgerClient(node).read("trades-3", 0)).hasMessageContaining("has only");
+            assertThatThrownBy(() -> new LedgerClient(publisher.node(ledger.member())).read(TRADES, 0))
+                    .hasMessageContaining("needs a read or admin key");
+            assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
+                    .hasMessageContaining("revoked");
             assertThatThrownBy(() -> trader.node(ledger.member()).status(timeout))
                     .isInstanceOf(KestrelException.class);
+        }
+    }
+
+    @Test
+    void theFilesOf010AreClosedToOtherUsers() throws Exception {
+        try (Connection old = DriverManager.getConnection(url())) {
+            Database.configure(old, "PRAGMA journal_mode = WAL", "CREATE TABLE keeps_the_log_open (x)");
+            List<Path> files = Stream.of("", "-wal", "-shm")
+                    .map(suffix -> folder.resolve("ledger.db" + suffix))
+                    .toList();
+            for (Path file : files) {
+                Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+            }
+
+            postThrough(10);
+
+            for (Path file : files) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                        .isEqualTo("rw-------");
+            }
+        }
+    }
+
+    @Test
+    void aFolderThatIsEmptiedUnderARunningLedgerIsFilledAgain() throws Exception {
+        var bus = new GeneratedBus(10_000, 0);
+        try (Poster poster = new Poster(tables(), bus, peerWith(10_000), TRADES)) {
+            stepUntil(poster, 10_000);
+            bus.trimmedThrough(10_000);
+
+            IoUtil.delete(folder.toFile(), false);
+
+            assertThat(stepUntil(poster, 10_000)).contains("went back from ID 10000 to 0");
+        }
+        assertThat(audit()).isEqualTo(whole(10_000));
+    }
+
+    @Test
+    void aCorruptFileIsSetAsideAndRebuilt() throws Exception {
+        for (int start : new int[] {0, 200_000}) {
+            postThrough(20_000);
+            byte[] bytes = Files.readAllBytes(folder.resolve("ledger.db"));
+            Arrays.fill(bytes, start, start + 100_000, (byte) 0x55);
+            Files.write(folder.resolve("ledger.db"), bytes);
+
+            Database database = Database.at(url());
+            var bus = new GeneratedBus(20_000, 0).trimmedThrough(20_000);
+            try (Poster poster = new Poster(new Tables(database, CLUSTER), bus, peerWith(20_000), TRADES);
+                    Tables tables = new Tables(database, CLUSTER)) {
+                stepUntil(poster, 20_000);
+                mend(tables, peerWith(20_000));
+                stepUntil(poster, 20_000);
+            }
+            assertThat(audit()).isEqualTo(whole(20_000));
+        }
+        try (Stream<Path> kept = Files.list(folder)) {
+            assertThat(kept.filter(entry -> Files.exists(entry.resolve("ledger.db"))))
+                    .hasSize(2);
         }
     }
 

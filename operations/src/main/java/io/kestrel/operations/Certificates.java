@@ -30,6 +30,11 @@ public final class Certificates {
         }
     }
 
+    /** Whether the authority's key is on this machine. */
+    boolean canIssue() {
+        return Files.exists(folder.resolve("authority.key"));
+    }
+
     public boolean has(NodeConfig node) {
         return Files.exists(certificateOf(node));
     }

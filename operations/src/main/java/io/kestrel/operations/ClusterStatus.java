@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeStatus;
 import java.util.Comparator;
@@ -39,7 +40,9 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams) {
 
         /** Whether the node is doing its job: leading, following or serving. */
         public boolean isHealthy() {
-            return leads() || role.equals("follower") || (role.equals("serving") && note.isEmpty());
+            return leads()
+                    || role.equals("follower")
+                    || (role.equals("serving") && (note.isEmpty() || note.startsWith(Ledger.NOTICE)));
         }
 
         public String summary() {

@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.ConfigException;
+import io.kestrel.ledger.Ledgers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Tells a running process of groups that are added to the cluster's file. Other edits wait for its restart. */
+/** Tells a running process of groups and ledgers that are added to the cluster's file. Other edits wait for its restart. */
 public final class FileWatch {
     private static final long EVERY_NS = 500_000_000;
 
@@ -63,6 +64,8 @@ public final class FileWatch {
     private void adopt(ClusterConfig edited) {
         List<String> added = new ArrayList<>(edited.replicatedGroups());
         added.removeAll(config.replicatedGroups());
+        Ledgers.all(edited).forEach(ledger -> added.add(ledger.name()));
+        Ledgers.all(config).forEach(ledger -> added.remove(ledger.name()));
         if (!edited.id().equals(config.id()) || !edited.replicatedGroups().containsAll(config.replicatedGroups())) {
             throw new ConfigException("it is of another cluster, or lacks a group");
         }

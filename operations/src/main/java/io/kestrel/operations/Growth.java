@@ -47,13 +47,21 @@ public final class Growth {
         String group = kind + "-" + (config.groups(kind) + 1);
         List<NodeConfig> nodes = nodesOf(config, group, hosts, firstPort);
         String text = Files.readString(cluster.file());
-        for (NodeConfig node : nodes) {
-            text = ClusterEdits.withNode(
-                    text, node, requireNonNull(cluster.file().getParent()));
-        }
         Optional<String> stream = Placement.streamOf(group);
         if (stream.isPresent() && !onKafka) {
             text = ClusterEdits.withStream(text, stream.get(), busGroup == 0 ? emptiestBus(config) : "bus-" + busGroup);
+        }
+        write(cluster, nodes, text);
+        return nodes;
+    }
+
+    /** Replaces the cluster's file with this text and these new nodes, which get certificates if they need them. */
+    static void write(Cluster cluster, List<NodeConfig> nodes, String withoutThem) throws IOException {
+        ClusterConfig config = cluster.config();
+        String text = withoutThem;
+        for (NodeConfig node : nodes) {
+            text = ClusterEdits.withNode(
+                    text, node, requireNonNull(cluster.file().getParent()));
         }
         if (ClusterFile.parse(text, cluster.file()).usesTls() != config.usesTls()) {
             throw new IllegalArgumentException(
@@ -68,7 +76,16 @@ public final class Growth {
             cluster.secrets().certificates().issue(nodes);
         }
         DurableFiles.write(cluster.file(), text);
-        return nodes;
+    }
+
+    /** The port above all others. */
+    static int nextPort(ClusterConfig config) {
+        return 1
+                + config.nodes().stream()
+                        .flatMap(node -> node.addresses().stream())
+                        .mapToInt(Address::port)
+                        .max()
+                        .orElseThrow();
     }
 
     /** Formats and starts the new nodes and runs the setup, if all are on this machine. Returns whether they are. */
@@ -94,14 +111,7 @@ public final class Growth {
         if (!hosts.isEmpty() && size != 3 && size != 5) {
             throw new IllegalArgumentException("--hosts must name 3 or 5 hosts, one for each member");
         }
-        int port = firstPort != 0
-                ? firstPort
-                : 1
-                        + config.nodes().stream()
-                                .flatMap(node -> node.addresses().stream())
-                                .mapToInt(Address::port)
-                                .max()
-                                .orElseThrow();
+        int port = firstPort != 0 ? firstPort : nextPort(config);
         List<NodeConfig> nodes = new ArrayList<>();
         for (int i = 0; i < size; i++) {
             NodeConfig model = models.get(i % models.size());

@@ -144,17 +144,12 @@ public final class Layout {
             groupByName.put("gateway-" + i, NodeConfig.GATEWAY);
         }
         groupByName.put("ledger-1", NodeConfig.LEDGER);
-        within("--port", port, 1, 65_536 - 2 * groupByName.size() - 2 * gatewayCount());
+        within("--port", port, 1, 65_536 - 2 * (groupByName.size() + gatewayCount() + replicas - 1));
 
         List<NodeConfig> nodes = new ArrayList<>();
-        int heapMib = heapMib(groupByName.size());
-        groupByName.forEach((name, group) -> nodes.add(new NodeConfig(
-                name,
-                group,
-                new Address(hosts.get(nodes.size() % hosts.size()), port + nodes.size()),
-                home.resolve("data").resolve(name),
-                heapMib,
-                "")));
+        int heapMib = heapMib(groupByName.size() + replicas - 1);
+        groupByName.forEach(
+                (name, group) -> nodes.add(node(name, group, nodes.size(), port + nodes.size(), home, heapMib)));
         int nextPort = port + nodes.size();
         for (int i = 0; i < nodes.size(); i++) {
             if (nodes.get(i).group().equals(NodeConfig.GATEWAY)) {
@@ -164,6 +159,11 @@ public final class Layout {
         }
         for (int i = 0; i < nodes.size(); i++) {
             nodes.set(i, nodes.get(i).withPorts(nodes.get(i).ports().withHttp(nextPort++)));
+        }
+        // The further ledgers come last, so that the ports of 0.1.0's layout stay where clients expect them.
+        for (int i = 2; i <= replicas; i++, nextPort += 2) {
+            nodes.add(node("ledger-" + i, NodeConfig.LEDGER, nodes.size(), nextPort, home, heapMib)
+                    .withPorts(NodeConfig.Ports.NONE.withHttp(nextPort + 1)));
         }
         return new ClusterConfig(
                 UUID.randomUUID().toString(),
@@ -175,6 +175,11 @@ public final class Layout {
                 nodes,
                 tlsOnLoopback,
                 Placement.dealt(nodes));
+    }
+
+    private NodeConfig node(String name, String group, int turn, int nodePort, Path home, int heapMib) {
+        Address address = new Address(hosts.get(turn % hosts.size()), nodePort);
+        return new NodeConfig(name, group, address, home.resolve("data").resolve(name), heapMib, "");
     }
 
     private List<String> replicaGroups() {

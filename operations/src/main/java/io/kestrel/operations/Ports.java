@@ -23,6 +23,14 @@ final class Ports {
         }
     }
 
+    static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+
     static void requireFree(NodeConfig node) {
         for (Address address : node.addresses()) {
             try (ServerSocket socket = new ServerSocket()) {

@@ -1,7 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.config.ClusterConfig;
-import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -43,9 +43,10 @@ public final class Setup {
             for (int matching = 1; matching <= config.groups("matching"); matching++) {
                 consumers.add(new BusCall.Register(Streams.results(matching), "oms-" + oms));
             }
-            if (!config.members(NodeConfig.LEDGER).isEmpty()) {
-                consumers.add(new BusCall.Register(Streams.trades(oms), NodeConfig.LEDGER));
-            }
+        }
+        for (String stream : Ledgers.streams(config)) {
+            Ledgers.posting(config, stream)
+                    .forEach(ledger -> consumers.add(new BusCall.Register(stream, Ledgers.cursorOf(ledger.name()))));
         }
         return consumers;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.trace.Scene.End;
 import io.kestrel.operations.trace.Story.Step;
 import io.kestrel.operations.trace.Tracer.Fill;
@@ -153,7 +154,7 @@ final class TradeTracer {
         boolean committed = scene.status().stream(trades).stream()
                 .anyMatch(stream -> id <= stream.consumedId()
                         || stream.consumers().stream()
-                                .anyMatch(cursor -> cursor.consumer().equals(NodeConfig.LEDGER) && id <= cursor.id()));
+                                .anyMatch(cursor -> Ledgers.isCursor(cursor.consumer()) && id <= cursor.id()));
         if (committed || ledgers.stream().anyMatch(ledger -> id <= Scene.receivedId(ledger, trades))) {
             return "posted by the ledger";
         }

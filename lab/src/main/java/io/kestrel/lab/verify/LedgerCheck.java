@@ -1,0 +1,215 @@
+package io.kestrel.lab.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.OmsClient;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.lab.Together;
+import io.kestrel.lab.check.BrokenPromiseException;
+import io.kestrel.ledger.Audit;
+import io.kestrel.ledger.Copies;
+import io.kestrel.ledger.Gap;
+import io.kestrel.ledger.LedgerClient;
+import io.kestrel.ledger.Ledgers;
+import io.kestrel.ledger.statement.Books;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Compares the ledgers with the streams that they post, and the balances that they give with order management's. */
+final class LedgerCheck {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Cluster cluster;
+    private final Consumer<String> findings;
+    private final Map<String, List<LedgerClient>> checked = new HashMap<>();
+    private final List<String> losses = new ArrayList<>();
+
+    private record Checked(NodeConfig ledger, Audit audit) {}
+
+    LedgerCheck(Cluster cluster, Consumer<String> findings) {
+        this.cluster = cluster;
+        this.findings = findings;
+    }
+
+    /** {@code ends} has where each stream ended while {@code atRest} held. Ledgers that do not answer are left out. */
+    void check(ClusterStatus status, Map<String, Position> ends, BooleanSupplier atRest) {
+        for (String stream : Ledgers.streams(cluster.config())) {
+            Position end = ends.get(stream);
+            if (end != null) {
+                checkStream(status, stream, end);
+            }
+        }
+        if (!losses.isEmpty()) {
+            throw new BrokenPromiseException("every ledger that answers has lost " + String.join(", and ", losses));
+        }
+        if (checked.keySet().containsAll(Ledgers.streams(cluster.config()))) {
+            checkBalances(atRest);
+        } else if (!Ledgers.all(cluster.config()).isEmpty()) {
+            findings.accept("not checked: the ledger's balances, as no ledger of some stream could be compared");
+        }
+    }
+
+    private void checkStream(ClusterStatus status, String stream, Position end) {
+        List<Checked> audits = Together.<Optional<Checked>>all(Ledgers.posting(cluster.config(), stream).stream()
+                        .map(ledger -> () -> audit(status.node(ledger.name()), stream, end)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (audits.isEmpty()) {
+            return;
+        }
+        List<LedgerClient> ledgers = audits.stream()
+                .map(one -> new LedgerClient(cluster.node(one.ledger.name())))
+                .toList();
+        checked.put(stream, ledgers);
+        Copies copies = new Copies(ledgers);
+        Set<String> lost = new TreeSet<>();
+        for (Checked one : audits) {
+            findings.accept(one.ledger.name() + ": " + describe(one.audit));
+            for (Gap gap : one.audit.gaps()) {
+                if (gap.cause() == Gap.Cause.LOST) {
+                    copies.forEach(stream, gap.from().id(), gap.to().id(), block -> {})
+                            .forEach(everywhere -> lost.add(everywhere.range() + " of " + stream));
+                }
+            }
+        }
+        losses.addAll(lost);
+    }
+
+    private Optional<Checked> audit(NodeState ledger, String stream, Position end) throws IOException {
+        if (!ledger.role().equals("serving")) {
+            return Optional.empty();
+        }
+        awaitPosting(ledger, stream, end);
+        Audit audit = new LedgerClient(cluster.node(ledger.name())).audit(stream, AUDIT_TIMEOUT);
+        if (!audit.fault().isEmpty()) {
+            throw new BrokenPromiseException(ledger.name() + ": " + audit.fault());
+        }
+        if (!audit.cursor().equals(end)) {
+            if (cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id() > end.id()) {
+                throw new KestrelException(
+                        "trading resumed before " + ledger.name() + " could be compared with " + stream);
+            }
+            throw new BrokenPromiseException(
+                    ledger.name() + "'s rows give " + audit.cursor() + ", but " + stream + " ends at " + end);
+        }
+        return Optional.of(new Checked(ledger.config(), audit));
+    }
+
+    /** Waits for as long as the ledger gets further. */
+    private void awaitPosting(NodeState ledger, String stream, Position end) throws IOException {
+        NodeClient node = cluster.node(ledger.name());
+        for (long postedId = posted(node, stream); postedId < end.id(); postedId = posted(node, stream)) {
+            long beforeId = postedId;
+            if (!Await.until(TIMEOUT, () -> posted(node, stream) > beforeId)) {
+                throw new KestrelException(ledger.name() + " is stuck at ID " + postedId + " of " + end.id() + " in "
+                        + stream + ". " + node.status(TIMEOUT).waitingFor());
+            }
+        }
+    }
+
+    private static long posted(NodeClient ledger, String stream) {
+        return ledger.status(TIMEOUT).inputs().stream()
+                .filter(input -> input.name().equals(stream))
+                .mapToLong(input -> input.tail().id())
+                .sum();
+    }
+
+    /** Counts rows, since IDs jump at a restore. */
+    static String describe(Audit audit) {
+        String rows =
+                String.format(Locale.ROOT, "%,d %s of %s", audit.rows(), Streams.kind(audit.stream()), audit.stream());
+        return audit.gaps().isEmpty()
+                ? "holds each of the " + rows + " once"
+                : "holds " + rows + " once each, but "
+                        + audit.gaps().stream().map(LedgerCheck::describe).collect(Collectors.joining(", and "));
+    }
+
+    private static String describe(Gap gap) {
+        if (gap.isJump()) {
+            return String.format(
+                    Locale.ROOT,
+                    "none that followed ID %,d before the restore to generation %d, if there were any",
+                    gap.from().id(),
+                    Generations.of(gap.to().id()));
+        }
+        String count = Generations.of(gap.from().id())
+                        == Generations.of(gap.to().id())
+                ? String.format(
+                        Locale.ROOT, "the %,d", gap.to().id() - gap.from().id())
+                : "those";
+        return "has LOST " + count + " with " + gap.range() + (gap.cause() == Gap.Cause.RESTORE ? " in a restore" : "");
+    }
+
+    private void checkBalances(BooleanSupplier atRest) {
+        Map<String, Copies> sources = new HashMap<>();
+        checked.forEach((stream, ledgers) -> sources.put(stream, new Copies(ledgers)));
+        List<OmsClient> groups = cluster.venue().groups();
+        Books books = Books.read(
+                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), groups.size());
+        List<String> differences = new ArrayList<>();
+        long holdings = 0;
+        for (int group = 1; group <= groups.size(); group++) {
+            holdings += compare(books, group, groups.get(group - 1), differences);
+        }
+        if (!differences.isEmpty()) {
+            throw atRest.getAsBoolean()
+                    ? new BrokenPromiseException(differences.get(0))
+                    : new KestrelException("funds moved before the ledger's balances could be compared");
+        }
+        books.corrections()
+                .forEach(found -> findings.accept(String.format(
+                        Locale.ROOT,
+                        "ledger: the %s of oms-%d at %s set %,d balances to other than the record before it gives;"
+                                + " that day's statement has the entries",
+                        found.cause(),
+                        found.omsGroup(),
+                        found.time(),
+                        found.holdings())));
+        findings.accept(String.format(
+                Locale.ROOT, "ledger: its entries add up to each of the cluster's %,d balances", holdings));
+    }
+
+    /** Notes the first difference, and returns how many balances the group has. */
+    private static long compare(Books books, int group, OmsClient oms, List<String> differences) {
+        var count = new AtomicLong();
+        oms.balances(OmsCall.GetBalances.all(), held -> {
+            count.incrementAndGet();
+            long posted = books.takeBalance(group, held.account(), held.asset());
+            note(held.account(), held.asset(), held.available() + held.frozen(), posted, differences);
+        });
+        books.forEachBalance(group, (account, asset, posted) -> note(account, asset, 0, posted, differences));
+        return count.get();
+    }
+
+    private static void note(int account, int asset, long held, long posted, List<String> differences) {
+        if (held != posted && differences.isEmpty()) {
+            differences.add("account " + account + " holds " + held + " units of asset " + asset
+                    + ", but the ledger's entries add up to " + posted);
+        }
+    }
+}

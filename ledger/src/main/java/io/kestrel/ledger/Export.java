@@ -1,0 +1,84 @@
+package io.kestrel.ledger;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.platform.Link;
+import io.kestrel.protocol.Writer;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One stream of the record as a file: a format number, and then each {@link Piece} behind its length. */
+public final class Export {
+    private static final int FORMAT = 1;
+
+    private Export() {}
+
+    /** Takes the pieces of a file, which ends before its {@link Piece.End}. */
+    @FunctionalInterface
+    interface Visitor {
+        void visit(Piece piece) throws SQLException;
+    }
+
+    /**
+     * Writes a stream from its start through an ID, or a little further. Returns the gaps in it.
+     *
+     * @throws KestrelException if the source does not reach that far
+     */
+    public static List<Gap> write(RecordSource source, String stream, long lastId, OutputStream file)
+            throws IOException {
+        var out = new DataOutputStream(new BufferedOutputStream(file));
+        out.writeInt(FORMAT);
+        List<Gap> gaps = new ArrayList<>();
+        long id = 0;
+        while (id < lastId) {
+            Piece piece = source.read(stream, id);
+            if (piece instanceof Piece.Held held) {
+                id = held.block().last().id();
+            } else if (piece instanceof Piece.Missing missing) {
+                gaps.add(missing.gap());
+                id = missing.gap().to().id();
+            } else {
+                throw new KestrelException("no ledger that answers has posted ID " + (id + 1) + " of " + stream);
+            }
+            write(piece, out);
+        }
+        write(new Piece.End(id, ""), out);
+        out.flush();
+        return gaps;
+    }
+
+    static void read(InputStream file, Visitor visitor) throws IOException, SQLException {
+        var in = new DataInputStream(new BufferedInputStream(file));
+        if (in.readInt() != FORMAT) {
+            throw new IOException("the record is of a format that this release does not know");
+        }
+        for (Piece piece = read(in); !(piece instanceof Piece.End); piece = read(in)) {
+            visitor.visit(piece);
+        }
+    }
+
+    private static void write(Piece piece, DataOutputStream out) throws IOException {
+        byte[] bytes = Writer.copyOf(Piece.CODEC.encode(piece)).byteArray();
+        out.writeInt(bytes.length);
+        out.write(bytes);
+    }
+
+    private static Piece read(DataInputStream in) throws IOException {
+        int length = in.readInt();
+        if (length > 0 && length <= Link.MAX_FRAME_BYTES) {
+            Piece piece = Piece.CODEC.decode(new UnsafeBuffer(in.readNBytes(length)));
+            if (!(piece instanceof Piece.Held held) || held.block().isIntact()) {
+                return piece;
+            }
+        }
+        throw new IOException("the record's file is damaged");
+    }
+}

@@ -1,0 +1,21 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Tag;
+
+/** The queries that a ledger answers. */
+sealed interface LedgerCall {
+    Codec<LedgerCall> CODEC = Codec.of(LedgerCall.class);
+
+    /** Answered with an {@link Audit}. */
+    @Tag(1)
+    record GetAudit(String stream) implements LedgerCall {}
+
+    /** Answered with a {@link Piece}. */
+    @Tag(2)
+    record Read(String stream, long afterId) implements LedgerCall {}
+
+    /** Answered with {@link Holdings}. */
+    @Tag(3)
+    record GetHoldings() implements LedgerCall {}
+}

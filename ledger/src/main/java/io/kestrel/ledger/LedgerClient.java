@@ -1,0 +1,39 @@
+package io.kestrel.ledger;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import java.time.Duration;
+import org.agrona.DirectBuffer;
+
+/** Asks one running ledger, from any thread. Needs a read, admin or node key. */
+public final class LedgerClient implements RecordSource {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+    private final NodeClient node;
+
+    public LedgerClient(NodeClient node) {
+        this.node = node;
+    }
+
+    @Override
+    public Piece read(String stream, long afterId) {
+        Piece piece = Piece.CODEC.decode(ask(new LedgerCall.Read(stream, afterId), READ_TIMEOUT));
+        if (piece instanceof Piece.Held held && !held.block().isIntact()) {
+            throw new KestrelException("the block of " + stream + " after ID " + afterId + " was damaged on its way");
+        }
+        return piece;
+    }
+
+    /** Has the ledger read all its rows of a stream. */
+    public Audit audit(String stream, Duration timeout) {
+        return Audit.CODEC.decode(ask(new LedgerCall.GetAudit(stream), timeout));
+    }
+
+    Holdings holdings(Duration timeout) {
+        return Holdings.CODEC.decode(ask(new LedgerCall.GetHoldings(), timeout));
+    }
+
+    private DirectBuffer ask(LedgerCall call, Duration timeout) {
+        return node.query(LedgerCall.CODEC.encode(call), timeout);
+    }
+}

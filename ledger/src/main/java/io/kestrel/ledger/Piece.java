@@ -1,0 +1,26 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Tag;
+
+/** What a copy of the record has right after some ID of a stream. */
+public sealed interface Piece {
+    Codec<Piece> CODEC = Codec.of(Piece.class);
+
+    /** The next messages, checked against the stream's checksum. */
+    @Tag(1)
+    record Held(Block block) implements Piece {}
+
+    /** The next message is somewhere in this gap. */
+    @Tag(2)
+    record Missing(Gap gap) implements Piece {}
+
+    /**
+     * Nothing has been posted beyond {@code lastId}.
+     *
+     * @param unanswered why some ledgers, which may have more, could not be asked; empty if all were
+     */
+    @Tag(3)
+    record End(long lastId, String unanswered) implements Piece {}
+}

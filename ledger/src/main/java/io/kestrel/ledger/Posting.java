@@ -1,0 +1,83 @@
+package io.kestrel.ledger;
+
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Position;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One stream of a running ledger: what works on it, and what they last said. For the loop. */
+final class Posting {
+    /** After so long, what a database was seen to hold no longer counts. It is well inside the bus's trim margin. */
+    static final long FRESH_NS = 2_000_000_000;
+
+    private static final long INCIDENT_SHOWN_NS = 600_000_000_000L;
+
+    final String stream;
+    final Mender mender;
+    final TrimRelease release;
+
+    private final Platform platform;
+    private Poster.Progress progress = Poster.Progress.NONE;
+    private long progressNs;
+    private String releaseTrouble = "";
+    private String incident = "";
+    private long incidentNs;
+
+    Posting(Platform platform, String stream, Mender mender, TrimRelease release) {
+        this.platform = platform;
+        this.stream = stream;
+        this.mender = mender;
+        this.release = release;
+    }
+
+    Position cursor() {
+        return progress.cursor();
+    }
+
+    Optional<Holdings.Copy> copy(String ledger) {
+        return progress.held() && platform.nanoTime() - progressNs < FRESH_NS
+                ? Optional.of(new Holdings.Copy(
+                        stream, progress.server().isEmpty() ? ledger : progress.server(), cursor().id()))
+                : Optional.empty();
+    }
+
+    /** Why the ledger is not doing its job; empty if it is. */
+    String trouble() {
+        return progress.trouble().isEmpty() ? releaseTrouble : progress.trouble();
+    }
+
+    /** What an operator should know although posting goes on. */
+    Stream<String> notices() {
+        return Stream.of(mender.unmended(), platform.nanoTime() - incidentNs < INCIDENT_SHOWN_NS ? incident : "")
+                .filter(notice -> !notice.isEmpty());
+    }
+
+    void onProgress(Poster.Progress now) {
+        String before = trouble();
+        progress = now;
+        progressNs = platform.nanoTime();
+        onIncident(now.incident());
+        logIfChanged(before);
+    }
+
+    void onRelease(String trouble) {
+        String before = trouble();
+        releaseTrouble = trouble;
+        logIfChanged(before);
+    }
+
+    /** The first of a burst is kept, as the others follow from it. */
+    void onIncident(String found) {
+        if (!found.isEmpty() && (incident.isEmpty() || platform.nanoTime() - incidentNs > FRESH_NS)) {
+            incident = found;
+            platform.log(stream + ": " + found);
+        }
+        incidentNs = found.isEmpty() ? incidentNs : platform.nanoTime();
+    }
+
+    private void logIfChanged(String before) {
+        if (!trouble().equals(before)) {
+            platform.log(stream + " at ID " + cursor().id() + ": " + (trouble().isEmpty() ? "posting" : trouble()));
+        }
+    }
+}

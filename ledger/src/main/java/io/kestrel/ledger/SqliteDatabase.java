@@ -1,0 +1,146 @@
+package io.kestrel.ledger;
+
+import io.kestrel.platform.real.PrivateFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A SQLite file, which may be deleted, replaced or corrupted under its open connections. */
+final class SqliteDatabase extends Database {
+    static final String PREFIX = "jdbc:sqlite:";
+
+    private static final List<String> SIDE_FILES = List.of("-wal", "-shm");
+    private static final Set<Integer> CORRUPTION_CODES = Set.of(11, 26);
+
+    private final String url;
+    private final Path file;
+    private final List<Connection> connections = new ArrayList<>();
+    private @Nullable Object inode;
+
+    SqliteDatabase(String url) {
+        this.url = url;
+        String name = url.substring(PREFIX.length()).split("\\?", -1)[0];
+        this.file = Path.of(name.startsWith("file:") ? URI.create(name).getSchemeSpecificPart() : name)
+                .toAbsolutePath();
+    }
+
+    boolean exists() {
+        return Files.exists(file);
+    }
+
+    @Override
+    synchronized Connection connect() throws SQLException {
+        checkStorage();
+        try {
+            Files.createDirectories(file.getParent());
+            // SQLite gives new side files the permissions of the database.
+            PrivateFiles.file(file);
+            for (String suffix : SIDE_FILES) {
+                if (Files.exists(sideFile(suffix))) {
+                    PrivateFiles.file(sideFile(suffix));
+                }
+            }
+            inode = currentInode();
+        } catch (IOException e) {
+            throw new SQLException("cannot create " + file + ": " + e, e);
+        }
+        Connection connection = open(url);
+        connections.add(connection);
+        try {
+            configure(
+                    connection,
+                    "PRAGMA busy_timeout = 10000",
+                    "PRAGMA journal_mode = WAL",
+                    "PRAGMA synchronous = FULL",
+                    "PRAGMA wal_autocheckpoint = 4000");
+            return connection;
+        } catch (SQLException e) {
+            if (isCorruption(e)) {
+                setAside(connection);
+            }
+            connection.close();
+            throw e;
+        }
+    }
+
+    @Override
+    Schema schema() {
+        return Schema.SQLITE;
+    }
+
+    @Override
+    String server(Connection connection) {
+        return "";
+    }
+
+    /** SQLite would go on committing to a deleted file. */
+    @Override
+    synchronized void checkStorage() throws SQLException {
+        for (Connection connection : List.copyOf(connections)) {
+            if (connection.isClosed()) {
+                connections.remove(connection);
+            }
+        }
+        try {
+            if (!Objects.equals(inode, currentInode())) {
+                closeAll();
+            }
+        } catch (IOException e) {
+            throw new SQLException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    @Override
+    boolean isCorruption(SQLException error) {
+        return CORRUPTION_CODES.contains(error.getErrorCode());
+    }
+
+    @Override
+    synchronized void setAside(Connection finder) throws SQLException {
+        if (finder.isClosed()) {
+            // Another thread has found it first.
+            return;
+        }
+        closeAll();
+        try {
+            Path folder = Files.createTempDirectory(file.getParent(), "damaged-");
+            for (String suffix : SIDE_FILES) {
+                if (Files.exists(sideFile(suffix))) {
+                    Files.move(sideFile(suffix), folder.resolve(file.getFileName() + suffix));
+                }
+            }
+            Files.move(file, folder.resolve(file.getFileName()));
+        } catch (IOException e) {
+            throw new SQLException("cannot set the damaged " + file + " aside: " + e, e);
+        }
+    }
+
+    /** Connections to two files of one name would share the side files. */
+    private void closeAll() throws SQLException {
+        while (!connections.isEmpty()) {
+            connections.remove(0).close();
+        }
+    }
+
+    private @Nullable Object currentInode() throws IOException {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    private Path sideFile(String suffix) {
+        return file.resolveSibling(file.getFileName() + suffix);
+    }
+}

@@ -1,0 +1,242 @@
+package io.kestrel.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Terms;
+import io.kestrel.protocol.Trade;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How a ledger comes to hold the whole record again, on every database. */
+abstract class MendingContract extends PostingContract {
+    private static final RecordSource AWAY = (stream, afterId) -> {
+        throw new KestrelException("ledger-3 does not answer");
+    };
+
+    @Test
+    void anOldLedgerCopiesWhatTheBusHasTrimmed() throws SQLException {
+        postThrough(5_000);
+
+        catchUp(30_000, 25_000, new Copies(List.of(AWAY, peerWith(100), peerWith(26_000))));
+
+        assertThat(audit()).isEqualTo(whole(30_000));
+    }
+
+    @Test
+    void aLedgerWaitsForOneThatMayHaveTheRecord() throws SQLException {
+        var bus = new GeneratedBus(200, 0).trimmedThrough(100);
+        try (Poster poster = new Poster(tables(), bus, new Copies(List.of(peerWith(0), AWAY)), TRADES)) {
+            poster.step();
+            assertThat(poster.step().trouble())
+                    .isEqualTo("waiting for a ledger that has ID 1: ledger-3 does not answer");
+        }
+        assertThat(audit()).isEqualTo(whole(0));
+    }
+
+    @Test
+    void whatNobodyHasIsRecordedAsLostAndFilledWhenItTurnsUp() throws SQLException {
+        catchUp(20_000, 15_000, peerWith(5_000));
+        assertThat(audit().rows()).isEqualTo(10_000);
+        assertThat(audit().gaps()).containsExactly(gap(5_000, 15_000, Gap.Cause.LOST));
+
+        try (Tables tables = tables()) {
+            assertThat(mend(tables, AWAY)).contains("IDs 5001 to 15000 are lost");
+            assertThat(mend(tables, peerWith(9_000))).contains("IDs 9001 to 15000 are lost");
+            assertThat(mend(tables, peerWith(20_000))).isEmpty();
+        }
+        assertThat(audit()).isEqualTo(whole(20_000));
+    }
+
+    @Test
+    void damagedRowsAreNeverHandedOnAndAreMended() throws SQLException {
+        postThrough(22_000);
+        for (String damage : List.of(
+                "UPDATE trades SET price = 1 WHERE id = 12345",
+                "UPDATE trades SET time_ms = time_ms + 1 WHERE id = 12345",
+                "DELETE FROM trades WHERE id > 12000",
+                "UPDATE marks SET checksum = 7 WHERE id = 12288",
+                "DELETE FROM marks",
+                "DROP TABLE trades")) {
+            execute(damage);
+            try (Tables tables = tables()) {
+                Piece piece = tables.in(TRADES, posted -> posted.read(12_344));
+                assertThat(piece).as(damage).isInstanceOf(Piece.Missing.class);
+                assertThat(mend(tables, peerWith(22_000))).as(damage).isEmpty();
+            }
+            assertThat(audit()).as(damage).isEqualTo(whole(22_000));
+        }
+    }
+
+    @Test
+    void aDamagedOrDeletedCursorIsMended() throws SQLException {
+        postThrough(5_000);
+        execute("UPDATE cursors SET checksum = 1");
+        try (Tables tables = tables()) {
+            mend(tables, peerWith(6_000));
+        }
+        assertThat(audit()).isEqualTo(whole(5_000));
+
+        execute("DELETE FROM cursors");
+        catchUp(7_000, 6_000, peerWith(6_000));
+        assertThat(audit()).isEqualTo(whole(7_000));
+    }
+
+    @Test
+    void aDatabaseOf010OpensWholeAndAnswersItsOldQueries() throws SQLException {
+        createAsOf010();
+        String old =
+                "SELECT SUM(id + result_id + buyer + seller + quantity) FROM trades WHERE oms_group = 1 AND id <= 9000";
+        List<String> before = column(old);
+
+        catchUp(12_000, 9_000, NOBODY);
+
+        assertThat(audit())
+                .isEqualTo(new Audit(
+                        TRADES,
+                        GeneratedBus.positionOf(12_000),
+                        11_950,
+                        List.of(gap(100, 150, Gap.Cause.RESTORE)),
+                        ""));
+        assertThat(column(old)).isEqualTo(before);
+        assertThat(column("SELECT id FROM cursors")).containsExactly("12000");
+        assertThat(column("SELECT trade_id FROM trades WHERE id IN (1, 12000) ORDER BY id"))
+                .containsExactly("1-1-3", "2-1-36000");
+        try (Connection connection = Database.at(url()).connect()) {
+            assertThat(Sql.list(connection, "SELECT * FROM trades WHERE id = 7", row -> row.getLong(9)))
+                    .containsExactly(GeneratedBus.trade(7).quantity);
+        }
+    }
+
+    @Test
+    void aMigrationDoesNotVouchForChangedRows() throws SQLException {
+        createAsOf010();
+        execute("UPDATE trades SET price = 1 WHERE id = 200");
+
+        assertThat(audit().fault()).contains("IDs 151 to 9,000");
+    }
+
+    @Test
+    void changesAreStoredForQueriesAndChecked() throws SQLException {
+        Block changes = Histories.changes(Stream.<Change.Event>of(
+                        new Change.OpeningStarted(Change.Cause.START),
+                        new Change.SettledThrough(1, 5),
+                        new Change.AssetDefined(Asset.named(0, "USD", 2)),
+                        new Change.Listed(new Instrument(1, "BTC-USD", "0.01", "1", 1), Terms.PLAIN),
+                        new Change.OpeningBalance(7, 0, Long.MAX_VALUE),
+                        new Change.OpeningEnded(1),
+                        new Change.Operated("operator", "transfer"),
+                        new Change.Transferred("Ü'); --\0", 0, 1, 7, 0, -250),
+                        new Change.Revoked(new Identity(Scope.READ, "risk", 2)))
+                .map(event -> new Change(1_800_000_000_000L, 3, 1, event))
+                .toList());
+        try (Tables tables = tables()) {
+            tables.in("changes-1", posted -> posted.post(List.of(changes)));
+
+            assertThat(Audit.take(tables, "changes-1"))
+                    .isEqualTo(new Audit("changes-1", changes.last(), 9, List.of(), ""));
+            assertThat(column("SELECT name || ' ' || units FROM changes WHERE kind = 'transfer' AND account = 7"))
+                    .containsExactly("Ü'); --? -250");
+            assertThat(tables.<List<Identity>>in("changes-1", PostedStream::revokedKeys))
+                    .containsExactly(new Identity(Scope.READ, "risk", 2));
+
+            execute("UPDATE changes SET units = -25 WHERE kind = 'transfer'");
+            assertThat(Audit.take(tables, "changes-1").fault()).contains("IDs 1 to 9");
+        }
+    }
+
+    @Test
+    void anExportFillsWhatADatabaseLacksAndRemovesNothing() throws Exception {
+        catchUp(6_000, 5_000, peerWith(100));
+        var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
+        var file = new ByteArrayOutputStream();
+        Export.write(peerWith(10_000), TRADES, 10_000, file);
+        byte[] damaged = file.toByteArray();
+        damaged[damaged.length / 2] ^= 1;
+
+        try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
+            assertThatThrownBy(() -> backfill.load(new ByteArrayInputStream(damaged)))
+                    .hasMessageContaining("damaged");
+            backfill.load(new ByteArrayInputStream(file.toByteArray()));
+            assertThat(audit()).isEqualTo(whole(10_000));
+
+            postThrough(11_000);
+            backfill.load(new ByteArrayInputStream(file.toByteArray()));
+            assertThat(audit()).isEqualTo(whole(11_000));
+        }
+        assertThatThrownBy(() -> Export.write(peerWith(10), TRADES, 11, file)).hasMessageContaining("ID 11");
+    }
+
+    static RecordSource peerWith(int lastId) {
+        return Histories.sourceOf(Map.of(TRADES, GeneratedBus.block(Position.START, lastId)));
+    }
+
+    /** Makes one pass, and returns what it could not mend. */
+    static String mend(Tables tables, RecordSource peers) {
+        var mender = new Mender(tables, peers, TRADES);
+        mender.hurry();
+        while (mender.step()) {}
+        return mender.unmended();
+    }
+
+    /** The tables as 0.1.0 made them, with its trades and one gap. */
+    void createAsOf010() throws SQLException {
+        execute("""
+                CREATE TABLE cursors (
+                    oms_group INTEGER PRIMARY KEY, id BIGINT NOT NULL, checksum BIGINT NOT NULL,
+                    cluster TEXT NOT NULL, format INTEGER NOT NULL)""");
+        execute("""
+                CREATE TABLE trades (
+                    oms_group INTEGER NOT NULL, id BIGINT NOT NULL,
+                    matching_group INTEGER NOT NULL, result_id BIGINT NOT NULL, instrument INTEGER NOT NULL,
+                    buyer INTEGER NOT NULL, seller INTEGER NOT NULL, price BIGINT NOT NULL, quantity BIGINT NOT NULL,
+                    PRIMARY KEY (oms_group, id))""" + (url().contains("sqlite") ? " WITHOUT ROWID" : ""));
+        execute("""
+                CREATE TABLE gaps (
+                    oms_group INTEGER NOT NULL, from_id BIGINT NOT NULL, from_checksum BIGINT NOT NULL,
+                    to_id BIGINT NOT NULL, to_checksum BIGINT NOT NULL, PRIMARY KEY (oms_group, from_id))""");
+        execute("INSERT INTO cursors VALUES (1, " + columnsOf(GeneratedBus.LAST_OLD_ID) + ", 'test', 1)");
+        execute("INSERT INTO gaps VALUES (1, " + columnsOf(100) + ", " + columnsOf(150) + ")");
+        execute(IntStream.rangeClosed(1, GeneratedBus.LAST_OLD_ID)
+                .filter(id -> id <= 100 || id > 150)
+                .mapToObj(id -> {
+                    Trade it = GeneratedBus.trade(id);
+                    return "(1, %d, 1, %d, %d, %d, %d, %d, %d)"
+                            .formatted(id, it.resultId, it.instrument, it.buyer, it.seller, it.price, it.quantity);
+                })
+                .collect(Collectors.joining(",", "INSERT INTO trades VALUES ", "")));
+    }
+
+    private void catchUp(long lastId, long trimmedId, RecordSource peers) {
+        try (Poster poster =
+                new Poster(tables(), new GeneratedBus(lastId, 0).trimmedThrough(trimmedId), peers, TRADES)) {
+            stepUntil(poster, lastId);
+        }
+    }
+
+    private static String columnsOf(long id) {
+        return id + ", " + Sql.checksum(GeneratedBus.positionOf(id));
+    }
+
+    private static Gap gap(long afterId, long lastId, Gap.Cause cause) {
+        return new Gap(GeneratedBus.positionOf(afterId), GeneratedBus.positionOf(lastId), cause);
+    }
+}

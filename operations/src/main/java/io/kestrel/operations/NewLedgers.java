@@ -1,0 +1,84 @@
+package io.kestrel.operations;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledgers;
+import io.kestrel.platform.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Adds ledgers to a cluster's file. Each copies the record from the others when it starts. */
+public final class NewLedgers {
+    private NewLedgers() {}
+
+    /** Gives a cluster that runs wholly on this machine the ledgers that it lacks, as one from 0.1.0 does. */
+    public static List<NodeConfig> addIfLocal(Cluster cluster) throws IOException {
+        ClusterConfig config = cluster.config();
+        return Ledgers.lacking(config) > 0
+                        && cluster.localProcesses().size() == config.nodes().size()
+                        && (!config.usesTls()
+                                || cluster.secrets().certificates().canIssue())
+                ? add(cluster, List.of(), 0)
+                : List.of();
+    }
+
+    /**
+     * Writes them into the file, with certificates if they are needed.
+     *
+     * @param hosts one for each ledger, or empty for as many as the cluster lacks, beside members of {@code oms-1}
+     * @param firstPort or 0 for those above all others
+     */
+    public static List<NodeConfig> add(Cluster cluster, List<String> hosts, int firstPort) throws IOException {
+        ClusterConfig config = cluster.config();
+        List<NodeConfig> models = unaccompaniedMembers(config);
+        int count = hosts.isEmpty() ? Ledgers.lacking(config) : hosts.size();
+        if (count == 0) {
+            throw new IllegalArgumentException("the cluster has "
+                    + Ledgers.all(config).size() + " ledgers and needs no more; to add some anyway, give --hosts");
+        }
+        List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
+        int port = firstPort == 0 ? firstFree(Growth.nextPort(config), 2 * count) : firstPort;
+        List<NodeConfig> ledgers = new ArrayList<>();
+        for (int number = 1; ledgers.size() < count; number++) {
+            String name = "ledger-" + number;
+            if (!names.contains(name)) {
+                int at = ledgers.size();
+                NodeConfig model = models.get(at % models.size());
+                ledgers.add(new NodeConfig(
+                        name,
+                        NodeConfig.LEDGER,
+                        new Address(hosts.isEmpty() ? model.address().host() : hosts.get(at), port + 2 * at),
+                        model.dataDir().resolveSibling(name),
+                        Math.min(model.heapMib(), NodeConfig.DEFAULT_HEAP_MIB),
+                        "",
+                        NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : port + 2 * at + 1)));
+            }
+        }
+        Growth.write(cluster, ledgers, Files.readString(cluster.file()));
+        return ledgers;
+    }
+
+    /** Another local cluster may have been given the ports that follow this one's. */
+    private static int firstFree(int from, int count) {
+        return IntStream.rangeClosed(from, 65_536 - count)
+                .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no ports are free above " + from + "; give --port"));
+    }
+
+    /** The members of {@code oms-1}, first those whose hosts have no ledger. */
+    private static List<NodeConfig> unaccompaniedMembers(ClusterConfig config) {
+        List<String> taken = Ledgers.all(config).stream()
+                .map(ledger -> ledger.address().host())
+                .toList();
+        return config.nodes().stream()
+                .filter(node -> node.group().equals("oms-1"))
+                .sorted(Comparator.comparing(
+                        node -> taken.contains(node.address().host())))
+                .toList();
+    }
+}
