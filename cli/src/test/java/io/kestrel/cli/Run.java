@@ -13,10 +13,14 @@ import java.util.concurrent.TimeUnit;
 /** One finished run of the {@code kestrel} command, in a process of its own. */
 record Run(int exit, String out, String err) {
     static Run kestrel(List<String> arguments) {
+        return of(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), arguments));
+    }
+
+    static Run of(List<String> commandLine) {
         try {
             Path out = Files.createTempFile("kestrel-", ".out");
             Path err = Files.createTempFile("kestrel-", ".err");
-            Process process = new ProcessBuilder(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), arguments))
+            Process process = new ProcessBuilder(commandLine)
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile())
                     .start();

@@ -37,7 +37,7 @@ final class SteadyTrading implements AutoCloseable {
                         .allMatch(name -> status.stream(name)
                                 .filter(stream -> stream.lastId() == count && stream.consumedId() == count)
                                 .isPresent()));
-        assertThat(local.ok("balances"))
+        assertThat(Printed.firstColumns(4, local.ok("balances")))
                 .containsExactlyInAnyOrder(
                         "account,asset,available,frozen",
                         "1,0," + (FUNDS - 7 * count) + ",0",
