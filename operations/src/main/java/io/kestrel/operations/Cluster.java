@@ -14,6 +14,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,7 +129,15 @@ public final class Cluster implements AutoCloseable {
 
     /** How to reach the Kafka that the file names. Its client settings may hold passwords, so they are secrets. */
     public KafkaSettings kafka() {
-        return KafkaSettings.read(config.kafka(), config.id(), secrets.folder().resolve("kafka.properties"));
+        Path properties = secrets.folder().resolve("kafka.properties");
+        if (Files.exists(properties)) {
+            try {
+                Secrets.requirePrivate(properties);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return KafkaSettings.read(config.kafka(), config.id(), properties);
     }
 
     /** With Kafka, creates missing topics and refuses unsafe settings. */
