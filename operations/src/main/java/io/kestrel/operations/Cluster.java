@@ -38,6 +38,7 @@ public final class Cluster implements AutoCloseable {
     private Cluster(Path file, @Nullable Key givenKey) throws IOException {
         this.file = file.toAbsolutePath().normalize();
         this.config = ClusterFile.read(this.file);
+        NativeLibraries.place(NodeProcess.runDirOf(this.file));
         this.secrets = new Secrets(this.file, config);
         this.givenKey = givenKey;
     }
@@ -194,8 +195,7 @@ public final class Cluster implements AutoCloseable {
 
     /** Stops every node on this machine and keeps the data. */
     public void down() throws IOException {
-        NodeProcess.stop(
-                config.nodes().stream().map(node -> process(node.name())).toList());
+        NodeProcess.stop(NodeProcess.everStarted(file, config));
     }
 
     /** Closes the connections. The nodes keep running. */
