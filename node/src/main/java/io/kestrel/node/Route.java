@@ -21,31 +21,31 @@ final class Route {
     private final Trimmer trimmer;
     private Pressure pressure = Pressure.NONE;
 
-    /** A stream that is pushed to receivers, and trimmed once all of them have consumed it. */
-    Route(MessageBuffer buffer, Proposer proposer, List<Publisher> publishers, long marginNs) {
+    /** A stream that is pushed to receivers, and trimmed once none of them needs it. */
+    Route(MessageBuffer buffer, Proposer proposer, List<Publisher> publishers) {
         this(
                 buffer,
-                proposer,
                 publishers,
                 () -> publishers.stream().mapToLong(Publisher::consumedId).min().orElse(0),
-                marginNs);
+                new Trimmer(
+                        buffer,
+                        proposer,
+                        () -> publishers.stream()
+                                .mapToLong(Publisher::unneededId)
+                                .min()
+                                .orElse(0)));
     }
 
     /** A stream that readers subscribe to, and that is trimmed by a rule of its own. */
-    Route(MessageBuffer buffer, Proposer proposer, LongSupplier consumedId, long marginNs) {
-        this(buffer, proposer, List.of(), consumedId, marginNs);
+    Route(MessageBuffer buffer, Proposer proposer, LongSupplier consumedId, LongSupplier unneededId) {
+        this(buffer, List.of(), consumedId, new Trimmer(buffer, proposer, unneededId));
     }
 
-    private Route(
-            MessageBuffer buffer,
-            Proposer proposer,
-            List<Publisher> publishers,
-            LongSupplier consumedId,
-            long marginNs) {
+    private Route(MessageBuffer buffer, List<Publisher> publishers, LongSupplier consumedId, Trimmer trimmer) {
         this.buffer = buffer;
         this.publishers = publishers;
         this.consumedId = consumedId;
-        this.trimmer = new Trimmer(buffer, proposer, consumedId, marginNs);
+        this.trimmer = trimmer;
     }
 
     void lead(@Nullable Epoch epoch, long nowNs) {
@@ -100,6 +100,9 @@ final class Route {
                 stuck,
                 publishers.stream()
                         .flatMap(publisher -> publisher.consumers().stream())
+                        .toList(),
+                publishers.stream()
+                        .flatMap(publisher -> publisher.notes().stream())
                         .toList());
     }
 }

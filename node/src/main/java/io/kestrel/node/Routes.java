@@ -9,12 +9,14 @@ import io.kestrel.stream.Intake;
 import io.kestrel.stream.MessageBuffer;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Publisher;
+import io.kestrel.stream.TrimMargin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,34 +79,37 @@ final class Routes {
         String stream = buffer.name();
         Proposer proposer = parts.proposer();
         if (parts.kind().equals("bus")) {
-            return new Route(buffer, proposer, () -> parts.host().machine().trimLimit(stream), groups.trimMarginNs());
+            LongSupplier consumedId = () -> parts.host().machine().trimLimit(stream);
+            TrimMargin margin = new TrimMargin(groups.trimMarginNs());
+            return new Route(buffer, proposer, consumedId, () -> {
+                margin.onHeld(consumedId.getAsLong(), parts.platform().nanoTime());
+                return margin.passedId();
+            });
         }
-        // A group's commit is durable, so what goes straight to one needs no margin.
         return switch (Streams.kind(stream)) {
             case "orders", "receipts" ->
                 new Route(
                         buffer,
                         proposer,
-                        List.of(toGroup(buffer, groupOf(stream).orElseThrow())),
-                        0);
-            case "reports", "book" ->
-                new Route(
-                        buffer,
-                        proposer,
-                        () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes()),
-                        0);
-            default ->
-                new Route(
-                        buffer,
-                        proposer,
-                        List.of(new Publisher(parts.platform(), buffer, bus.receiver(stream), "the bus", proposer)),
-                        bus.trimMarginNs());
+                        List.of(toGroup(buffer, groupOf(stream).orElseThrow())));
+            case "reports", "book" -> {
+                LongSupplier oldId =
+                        () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes());
+                yield new Route(buffer, proposer, oldId, oldId);
+            }
+            default -> new Route(buffer, proposer, List.of(toBus(buffer)));
         };
     }
 
+    /** A group's commit is durable, so what goes straight to one needs no margin. */
     private Publisher toGroup(MessageBuffer buffer, String group) {
         return new Publisher(
-                parts.platform(), buffer, groups.receiverAt(group, buffer.name()), group, parts.proposer());
+                parts.platform(), buffer, groups.receiverAt(group, buffer.name()), group, parts.proposer(), 0);
+    }
+
+    private Publisher toBus(MessageBuffer buffer) {
+        return new Publisher(
+                parts.platform(), buffer, bus.receiver(buffer.name()), "the bus", parts.proposer(), bus.trimMarginNs());
     }
 
     /** Starts publishing under an epoch, or stops if it is null. */

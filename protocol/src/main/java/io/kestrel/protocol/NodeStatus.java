@@ -34,6 +34,7 @@ public record NodeStatus(
      * @param diskReads segments read back from disk since the process started
      * @param peerReads blocks fetched from peers since the process started
      * @param consumers as the leader last saw them on Kafka; empty with the built-in bus, which is asked itself
+     * @param notes settings of Kafka that weaken a promise without stopping the stream
      */
     public record Output(
             String name,
@@ -45,7 +46,8 @@ public record NodeStatus(
             long diskReads,
             long peerReads,
             String stuck,
-            List<BusCall.Cursor> consumers) {}
+            List<BusCall.Cursor> consumers,
+            @Since(2) List<String> notes) {}
 
     /**
      * A stream that this group receives.

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.config.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +78,30 @@ class StreamTest {
                         .id())
                 .isEqualTo(consumedId);
         scenario.healAndAudit();
+    }
+
+    @Test
+    void theMarginStandsStillWhileTheBusIsAway() {
+        var longMargin = new Tuning(100, 8 << 10, 8 << 10, 512, 1 << 10, 3_000, 1L << 30, 16 << 10);
+        var scenario = new Scenario(new Shape(3, 1, 1, 1, longMargin));
+        List<Replica> bus = scenario.group("bus-1").replicas();
+        Replica leader = scenario.awaitLeader("matching-1");
+        long keptId = scenario.output(leader, RESULTS).last().id();
+        scenario.trade(100);
+        long lastId = scenario.output(leader, RESULTS).last().id();
+        scenario.exchange.await(
+                "the results are consumed",
+                () -> scenario.output(leader, RESULTS).consumedId() == lastId);
+        scenario.world.runFor(200 * World.MILLIS);
+
+        bus.forEach(node -> node.host().crash());
+        scenario.waitSeconds(10);
+
+        assertThat(scenario.output(leader, RESULTS).trimmed().id()).isLessThanOrEqualTo(keptId);
+        scenario.healAndAudit();
+        scenario.exchange.await(
+                "the margin has run out",
+                () -> scenario.output(leader, RESULTS).trimmed().id() >= lastId);
     }
 
     @Test

@@ -36,6 +36,7 @@ public final class Publisher {
     private final Receiver receiver;
     private final String destination;
     private final Proposer proposer;
+    private final TrimMargin margin;
     private @Nullable Epoch epoch;
     private @Nullable Attempt attempt;
     private long retryNs;
@@ -45,12 +46,18 @@ public final class Publisher {
     private String trouble = "";
 
     public Publisher(
-            Platform platform, MessageBuffer buffer, Receiver receiver, String destination, Proposer proposer) {
+            Platform platform,
+            MessageBuffer buffer,
+            Receiver receiver,
+            String destination,
+            Proposer proposer,
+            long marginNs) {
         this.platform = platform;
         this.buffer = buffer;
         this.receiver = receiver;
         this.destination = destination;
         this.proposer = proposer;
+        this.margin = new TrimMargin(marginNs);
     }
 
     /** Starts publishing under an epoch, or stops if it is null. */
@@ -59,6 +66,7 @@ public final class Publisher {
         publishedId = 0;
         consumedId = 0;
         trouble = "";
+        margin.takeBackTo(0);
         restart(0);
     }
 
@@ -70,6 +78,16 @@ public final class Publisher {
     /** How much the receiver's consumers have durably committed. */
     public long consumedId() {
         return Math.max(consumedId, buffer.trimmedId());
+    }
+
+    /** How much has been consumed, and then held by the receiver for the margin. */
+    public long unneededId() {
+        return margin.passedId();
+    }
+
+    /** What an operator should know about the receiver, although publishing goes on. */
+    public List<String> notes() {
+        return receiver.notes();
     }
 
     public List<BusCall.Cursor> consumers() {
@@ -126,6 +144,7 @@ public final class Publisher {
         }
         trouble = message;
         consumedId = 0;
+        margin.takeBackTo(0);
         restart(ALARM_RETRY_NS);
     }
 
@@ -206,6 +225,7 @@ public final class Publisher {
                 cursor = new Cursor(buffer, tail.id());
                 fencedTail = tail;
                 publishedId = tail.id();
+                margin.takeBackTo(tail.id());
                 fencedNs = platform.nanoTime();
                 refillLastId = buffer.lastId();
             }
@@ -219,6 +239,7 @@ public final class Publisher {
                 // A receiver with another history says nothing about what has been consumed of this one.
                 publishedId = Math.max(publishedId, tail.id());
                 consumedId = Math.min(consumed, publishedId);
+                margin.onHeld(consumedId, sinceNs);
                 logRefill();
             }
         }

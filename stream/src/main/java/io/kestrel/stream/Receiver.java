@@ -33,9 +33,15 @@ public interface Receiver {
         return List.of();
     }
 
+    /** Settings of the receiver that weaken a promise without stopping the stream. Only for status. */
+    default List<String> notes() {
+        return List.of();
+    }
+
     /** The publisher's side of one fence. */
     interface Session {
-        /** The receiver durably holds the stream through {@code tail}. The first call answers the fence. */
+        /** The receiver durably holds the stream through {@code tail}. The first call answers the fence. Each
+         * call rests on a fresh answer from the receiver, since the time between calls counts towards the trim margin. */
         void onTail(Position tail, long consumedId, Pressure pressure);
 
         /** The session is over, and the fate of its unanswered appends is unknown. */

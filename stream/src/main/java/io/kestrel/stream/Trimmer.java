@@ -1,8 +1,6 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.Position;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,26 +8,19 @@ import org.jspecify.annotations.Nullable;
 public final class Trimmer {
     private static final long EVERY_NS = 100_000_000;
 
-    private record Sample(long timeNs, long id) {}
-
     private final MessageBuffer buffer;
     private final Proposer proposer;
     private final LongSupplier unneededId;
-    private final long marginNs;
-    private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextNs;
     private @Nullable Cursor target;
 
-    /** Trims what {@code unneededId} has allowed for {@code marginNs}, and still allows. */
-    public Trimmer(MessageBuffer buffer, Proposer proposer, LongSupplier unneededId, long marginNs) {
+    public Trimmer(MessageBuffer buffer, Proposer proposer, LongSupplier unneededId) {
         this.buffer = buffer;
         this.proposer = proposer;
         this.unneededId = unneededId;
-        this.marginNs = marginNs;
     }
 
     public void reset(long nowNs) {
-        samples.clear();
         target = null;
         nextNs = nowNs;
     }
@@ -37,13 +28,7 @@ public final class Trimmer {
     public void poll(long nowNs) {
         if (nowNs - nextNs >= 0) {
             nextNs = nowNs + EVERY_NS;
-            long allowed = Math.min(unneededId.getAsLong(), buffer.lastId());
-            samples.removeIf(sample -> sample.id > allowed);
-            samples.addLast(new Sample(nowNs, allowed));
-            long id = 0;
-            while (!samples.isEmpty() && nowNs - samples.getFirst().timeNs >= marginNs) {
-                id = samples.removeFirst().id;
-            }
+            long id = Math.min(unneededId.getAsLong(), buffer.lastId());
             if (id > buffer.trimmedId() && (target == null || target.isAtHole() || target.isTrimmed())) {
                 target = new Cursor(buffer, id);
             }
