@@ -51,6 +51,11 @@ final class StatusJson {
             json.writeNumberField("commit_index", replica.commitIndex());
             json.writeNumberField("applied_index", replica.appliedIndex());
             json.writeNumberField("snapshot_index", replica.snapshotIndex());
+            json.writeArrayFieldStart("alarms");
+            for (String alarm : replica.alarms()) {
+                json.writeString(alarm);
+            }
+            json.writeEndArray();
             json.writeArrayFieldStart("members");
             for (Member member : replica.members()) {
                 json.writeString(member.name());

@@ -23,11 +23,18 @@ final class StatusTable {
                 .filter(stream -> !stream.stuck().isEmpty())
                 .map(stream -> stream.name() + " is stuck: " + stream.stuck() + "\n")
                 .collect(Collectors.joining());
+        String alarms = status.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.replica())
+                        .flatMap(replica -> replica.alarms().stream())
+                        .map(alarm -> "ALARM in " + node.group() + ": " + alarm + "\n"))
+                .distinct()
+                .collect(Collectors.joining());
         return align(
                         List.of("NODE", "ADDRESS", "PID", "ROLE", "TERM", "APPLIED", "NOTE"),
                         status.nodes().stream().map(StatusTable::row))
                 + (status.streams().isEmpty() ? "" : "\n" + streams)
-                + (stuck.isEmpty() ? "" : "\n" + stuck);
+                + (stuck.isEmpty() ? "" : "\n" + stuck)
+                + (alarms.isEmpty() ? "" : "\n" + alarms);
     }
 
     private static List<?> row(NodeState node) {

@@ -8,6 +8,7 @@ import java.util.List;
  * @param role leader, follower, candidate or recovering
  * @param waitingFor why the node cannot vote or its group has no leader; empty if all is well
  * @param digest a checksum of state and output at {@code appliedIndex}, or {@link #NO_DIGEST}
+ * @param alarms what an operator must see to in the group's state, although the node works
  */
 public record NodeStatus(
         String name,
@@ -22,10 +23,60 @@ public record NodeStatus(
         long snapshotIndex,
         long digest,
         List<Output> outputs,
-        List<Input> inputs) {
+        List<Input> inputs,
+        @Since(2) List<String> alarms) {
 
     /** The entry at {@code appliedIndex} is so much work that it is still being applied. */
     public static final long NO_DIGEST = 0;
+
+    public NodeStatus(
+            String name,
+            String role,
+            long term,
+            String leader,
+            String waitingFor,
+            List<Member> members,
+            long lastIndex,
+            long commitIndex,
+            long appliedIndex,
+            long snapshotIndex,
+            long digest,
+            List<Output> outputs,
+            List<Input> inputs) {
+        this(
+                name,
+                role,
+                term,
+                leader,
+                waitingFor,
+                members,
+                lastIndex,
+                commitIndex,
+                appliedIndex,
+                snapshotIndex,
+                digest,
+                outputs,
+                inputs,
+                List.of());
+    }
+
+    public NodeStatus withAlarms(List<String> raised) {
+        return new NodeStatus(
+                name,
+                role,
+                term,
+                leader,
+                waitingFor,
+                members,
+                lastIndex,
+                commitIndex,
+                appliedIndex,
+                snapshotIndex,
+                digest,
+                outputs,
+                inputs,
+                raised);
+    }
 
     /**
      * A stream in this node's buffer. Only a leader knows {@code publishedId} and {@code consumedId}.
