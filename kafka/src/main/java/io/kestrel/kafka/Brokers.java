@@ -3,15 +3,12 @@ package io.kestrel.kafka;
 import io.kestrel.client.KestrelException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +42,6 @@ final class Brokers implements AutoCloseable {
                 settings.forConsumer(fetchWaitMs, fetchBytes),
                 new ByteBufferDeserializer(),
                 new ByteBufferDeserializer());
-    }
-
-    static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
-        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
     /** Every future of Kafka's clients ends within the timeouts of {@link KafkaSettings}. */

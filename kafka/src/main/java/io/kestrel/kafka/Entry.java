@@ -4,7 +4,8 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -15,25 +16,9 @@ import org.jspecify.annotations.Nullable;
  * then the message with its length byte. Numbers are big-endian.
  */
 record Entry(long offset, Position after, Position last, DirectBuffer message) {
-    private static final byte FORMAT = 1;
-    private static final int HEAD_BYTES = 1 + 2 * (Long.BYTES + Integer.BYTES);
+    static final int HEAD_BYTES = 1 + 2 * (Long.BYTES + Integer.BYTES);
 
-    /** Gives the value of each of the block's messages, in order. */
-    static void encode(Block block, Consumer<byte[]> values) {
-        DirectBuffer messages = block.messages();
-        long id = block.after().id();
-        int checksum = block.after().checksum();
-        for (int at = 0; at < messages.capacity(); ) {
-            int length = 1 + (messages.getByte(at) & 0xFF);
-            ByteBuffer value = ByteBuffer.allocate(HEAD_BYTES + length);
-            value.put(FORMAT).putLong(id).putInt(checksum);
-            checksum = Checksum.extend(checksum, messages, at, length);
-            byte[] bytes = value.putLong(++id).putInt(checksum).array();
-            messages.getBytes(at, bytes, HEAD_BYTES, length);
-            values.accept(bytes);
-            at += length;
-        }
-    }
+    private static final byte FORMAT = 1;
 
     /** Null for a record that some other program wrote. Passing it over is safe, because the chain is checked. */
     static @Nullable Entry decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
@@ -49,8 +34,53 @@ record Entry(long offset, Position after, Position last, DirectBuffer message) {
         return ours ? new Entry(record.offset(), after, last, message) : null;
     }
 
-    /** IDs skip nothing and offsets may, so a later message is at this offset or beyond. */
-    long earliestOffsetOf(long id) {
-        return offset + id - last.id();
+    /** Turns a queue of consecutive blocks into values, one message at a time. */
+    static final class Encoder {
+        private final Deque<Block> blocks = new ArrayDeque<>();
+        private final ByteBuffer value = ByteBuffer.allocate(HEAD_BYTES + 1 + 0xFF);
+        private int at;
+        private long id;
+        private int checksum;
+        private long bytesLeft;
+
+        void add(Block block) {
+            blocks.addLast(block);
+            bytesLeft += block.messages().capacity() + HEAD_BYTES * block.count();
+        }
+
+        boolean hasNext() {
+            return bytesLeft > 0;
+        }
+
+        long bytesLeft() {
+            return bytesLeft;
+        }
+
+        /** After the last value that was given. */
+        Position position() {
+            return new Position(id, checksum);
+        }
+
+        /** Valid until the next call. */
+        ByteBuffer next() {
+            Block block = blocks.getFirst();
+            DirectBuffer messages = block.messages();
+            if (at == 0) {
+                id = block.after().id();
+                checksum = block.after().checksum();
+            }
+            int length = 1 + (messages.getByte(at) & 0xFF);
+            value.clear().put(FORMAT).putLong(id).putInt(checksum);
+            checksum = Checksum.extend(checksum, messages, at, length);
+            value.putLong(++id).putInt(checksum);
+            messages.getBytes(at, value.array(), HEAD_BYTES, length);
+            bytesLeft -= HEAD_BYTES + length;
+            at += length;
+            if (at == messages.capacity()) {
+                blocks.removeFirst();
+                at = 0;
+            }
+            return value.position(0).limit(HEAD_BYTES + length);
+        }
     }
 }

@@ -7,7 +7,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** Who published a transaction: a header on its last record, so that values never depend on who leads. */
+/** Who published a batch: a header on its last record, so that values never depend on who leads. */
 final class EpochHeader {
     private static final String KEY = "kestrel-epoch";
     private static final int BYTES = 2 * Long.BYTES;

@@ -7,6 +7,7 @@ import io.kestrel.client.StreamReader;
 import io.kestrel.client.Waiting;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -73,6 +75,17 @@ public final class KafkaBus implements Bus {
         });
     }
 
+    /** The generation that published the stream's last message, or 0 if there is none. */
+    public long generationOf(String stream, Duration timeout) {
+        TopicPartition partition = brokers.settings().partition(stream);
+        return retry(
+                timeout,
+                () -> probe.tail(partition, probe.stableOffset(partition))
+                        .epoch()
+                        .map(Epoch::generation)
+                        .orElse(0L));
+    }
+
     /** For a cluster that was only a trial: its topics would never expire. */
     public void deleteTopics(Duration timeout) {
         retry(timeout, () -> {
@@ -110,6 +123,7 @@ public final class KafkaBus implements Bus {
     public void close() {
         readers.forEach(Following::close);
         if (!calls.isShutdown()) {
+            calls.execute(consumers::close);
             calls.execute(probe::close);
             calls.shutdown();
         }
@@ -128,7 +142,7 @@ public final class KafkaBus implements Bus {
                     + before.tail().id());
         }
         if (commit.id() > cursors.get(index).id()) {
-            Consumers.commit(brokers, commit.stream(), commit.consumer(), commit.id(), known.offsetAfter(commit.id()));
+            consumers.commit(commit.stream(), commit.consumer(), commit.id(), known.offsetAfter(commit.id()));
             cursors.set(index, new BusCall.Cursor(commit.consumer(), commit.id()));
         }
         return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors);

@@ -28,6 +28,7 @@ final class KafkaReceiver implements Receiver {
     private final TopicKeeper keeper;
     private final BlockingQueue<Publication> waiting = new ArrayBlockingQueue<>(1);
     private volatile @Nullable Publication current;
+    private @Nullable Publication latest;
     private long standByMs;
 
     KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
@@ -42,7 +43,10 @@ final class KafkaReceiver implements Receiver {
     @Override
     public void fence(Epoch epoch, Session session) {
         release();
-        Publication next = new Publication(epoch, session, loop);
+        // A new fence in the same term does not start the trim margin again.
+        long consumedId = latest != null && latest.epoch().equals(epoch) ? latest.consumedId() : 0;
+        Publication next = new Publication(epoch, session, loop, consumedId);
+        latest = next;
         current = next;
         waiting.add(next);
     }
@@ -78,18 +82,23 @@ final class KafkaReceiver implements Receiver {
         return current == null ? List.of() : keeper.cursors();
     }
 
+    @Override
+    public List<String> notes() {
+        return keeper.notes();
+    }
+
     private void publishNext() throws InterruptedException {
         Publication session = waiting.poll(standByMs, TimeUnit.MILLISECONDS);
         if (session == null) {
             standByMs = SESSION_GAP_MS;
             writer.standBy();
+            keeper.inspect();
             standByMs = STAND_BY_MS;
             return;
         }
         try {
             writer.publish(session);
-        } catch (KafkaException | KestrelException | IllegalStateException e) {
-            // The last is how a producer reports its own confusion. A new one is safe, as after any other doubt.
+        } catch (KafkaException | KestrelException e) {
             if (!session.isPublishing()) {
                 Thread.sleep(SESSION_GAP_MS);
             }

@@ -10,7 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Where Kafka is, what a cluster's topics and groups are called, and how its clients are configured.
@@ -76,8 +80,13 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
     }
 
     /** The compacted topic that names the consumers. */
-    TopicPartition registry() {
+    TopicPartition names() {
         return partition("consumers");
+    }
+
+    /** The compacted topic in which their positions outlive their groups' offsets. */
+    TopicPartition positions() {
+        return partition("positions");
     }
 
     Map<String, Object> forAdmin() {
@@ -97,26 +106,30 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         return settings;
     }
 
-    Map<String, Object> forProducer() {
+    ProducerConfig forProducer() {
         Map<String, Object> settings = forAdmin();
-        settings.put("acks", "all");
-        settings.put("enable.idempotence", true);
-        settings.put("max.block.ms", STEP.toMillis());
-        settings.put("delivery.timeout.ms", (int) STEP.toMillis());
+        settings.put("key.serializer", ByteArraySerializer.class);
+        settings.put("value.serializer", ByteArraySerializer.class);
         settings.put("send.buffer.bytes", -1);
-        return settings;
+        return new ProducerConfig(settings);
     }
 
-    /** Every node and term uses the same transactional ID, since one of its own would fence nobody. */
-    Map<String, Object> forPublisher(String stream) {
-        Map<String, Object> settings = forProducer();
-        settings.put("transactional.id", name(stream));
-        settings.put("transaction.timeout.ms", 10_000);
-        // A broker replicates a connection's batches one at a time, so they are as large as it takes by default.
-        // Each transaction is flushed, so lingering only fills them.
-        settings.put("batch.size", 1_000_000);
-        settings.put("linger.ms", 100);
-        return settings;
+    Compression compression() {
+        ProducerConfig config = forProducer();
+        CompressionType type = CompressionType.forName(config.getString("compression.type"));
+        return switch (type) {
+            case GZIP ->
+                Compression.gzip()
+                        .level(config.getInt("compression.gzip.level"))
+                        .build();
+            case LZ4 ->
+                Compression.lz4().level(config.getInt("compression.lz4.level")).build();
+            case ZSTD ->
+                Compression.zstd()
+                        .level(config.getInt("compression.zstd.level"))
+                        .build();
+            default -> Compression.of(type).build();
+        };
     }
 
     Map<String, Object> forConsumer(int fetchWaitMs, int fetchBytes) {

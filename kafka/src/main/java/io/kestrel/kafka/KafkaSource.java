@@ -18,7 +18,7 @@ final class KafkaSource implements Source {
     private static final Duration POLL = Duration.ofMillis(5);
     private static final long COMMIT_MS = 200;
 
-    /** Kafka forgets an offset that has not been committed for some days. */
+    /** A power cut can take the last commit from Kafka, and an idle group would make no other. */
     private static final long RECOMMIT_NS = TimeUnit.SECONDS.toNanos(10);
 
     private record Reading(Position after, Sink sink, AtomicLong uncreditedBytes) {}
@@ -32,6 +32,7 @@ final class KafkaSource implements Source {
     private final AtomicLong consumedId = new AtomicLong();
     private volatile @Nullable Reading wanted;
     private @Nullable Reading begun;
+    private boolean connected;
     private boolean failed;
     private long committedId;
     private long committedNs;
@@ -75,6 +76,10 @@ final class KafkaSource implements Source {
     @SuppressWarnings("ReferenceEquality") // Each call of readAfter is a reading of its own.
     private void readNext() throws InterruptedException {
         Reading reading = wanted;
+        if (reading == null && !connected) {
+            reader.standBy();
+            connected = true;
+        }
         if (reading != null && reading != begun) {
             begun = reading;
             failed = false;
@@ -110,7 +115,7 @@ final class KafkaSource implements Source {
         long id = consumedId.get();
         boolean due = id > committedId || (id > 0 && System.nanoTime() - committedNs > RECOMMIT_NS);
         if (due && wanted != null) {
-            Consumers.commit(brokers, stream, consumer, id, landmarks.offsetAfter(id));
+            Consumers.commitOffset(brokers, stream, consumer, id, landmarks.offsetAfter(id));
             committedId = id;
             committedNs = System.nanoTime();
         }

@@ -17,9 +17,9 @@ final class Landmarks {
         }
     }
 
-    /** An offset that is not past the message after {@code id}. */
+    /** An offset that was not past the message after {@code id}. It is for Kafka's tools; no reader of ours uses it. */
     synchronized long offsetAfter(long id) {
         Map.Entry<Long, Long> known = offsetAfterId.floorEntry(id);
-        return known == null ? id : known.getValue() + id - known.getKey();
+        return known == null ? 0 : known.getValue();
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -27,9 +28,13 @@ final class Probe implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int FETCH_BYTES = 64 << 10;
     private static final int FIRST_WINDOW = 4;
+    private static final int GUESSES_A_HALVING = 3;
 
     /** A topic's last message, and who published it. */
     record Tail(Position position, Optional<Epoch> epoch) {}
+
+    /** The high watermark, and the epoch of the broker that leads the partition. */
+    record End(long offset, int leaderEpoch) {}
 
     private final Brokers brokers;
     private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
@@ -47,8 +52,9 @@ final class Probe implements AutoCloseable {
         return offset(partition, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     }
 
-    long highWatermark(TopicPartition partition) {
-        return offset(partition, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    End end(TopicPartition partition) {
+        var end = ask(partition, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+        return new End(end.offset(), end.leaderEpoch().orElse(-1));
     }
 
     /** Where the first record written since then is, or {@link Long#MAX_VALUE} if there is none. */
@@ -68,10 +74,54 @@ final class Probe implements AutoCloseable {
     }
 
     /**
+     * Where the first message with this ID or a later one is, or else the end. IDs rise with offsets and that is all:
+     * markers take offsets, and a repair skips IDs. So the differences in IDs are only guesses in a binary search.
+     */
+    long offsetOf(TopicPartition partition, long id) {
+        long low = startOffset(partition);
+        long high = stableOffset(partition);
+        long tailId = last(partition, high).map(tail -> tail.position().id()).orElse(0L);
+        long found = high;
+        long guess = high - 1 - (tailId - id);
+        // Every message before low has a lower ID, and the first from high on is at found.
+        for (int step = 1; id <= tailId && low < high; step++) {
+            long offset = guess >= low && guess < high && step % GUESSES_A_HALVING != 0 ? guess : (low + high) >>> 1;
+            Entry next = first(partition, offset, high).orElse(null);
+            if (next == null) {
+                high = offset;
+                guess = -1;
+                continue;
+            }
+            long ahead = id - next.last().id();
+            if (ahead == 0) {
+                return next.offset();
+            } else if (ahead > 0) {
+                low = next.offset() + 1;
+            } else {
+                found = next.offset();
+                high = offset;
+            }
+            guess = next.offset() + ahead;
+        }
+        return found;
+    }
+
+    /** As {@link #last}, but an emptied topic is not mistaken for a new one. */
+    Tail tail(TopicPartition partition, long endOffset) {
+        return last(partition, endOffset).orElseGet(() -> {
+            if (startOffset(partition) > 0) {
+                throw new KestrelException(
+                        "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
+            }
+            return new Tail(Position.START, Optional.empty());
+        });
+    }
+
+    /**
      * The last message before {@code endOffset}, having waited for every transaction before it to end. Markers and
      * aborted records take up offsets too, so it looks back in growing windows.
      */
-    Tail tail(TopicPartition partition, long endOffset) {
+    Optional<Tail> last(TopicPartition partition, long endOffset) {
         long startOffset = startOffset(partition);
         for (long end = endOffset, window = FIRST_WINDOW; end > startOffset; end -= window, window *= 8) {
             Deque<Tail> last = new ArrayDeque<>();
@@ -86,14 +136,10 @@ final class Probe implements AutoCloseable {
                 return true;
             });
             if (!last.isEmpty()) {
-                return last.getLast();
+                return Optional.of(last.getLast());
             }
         }
-        if (startOffset > 0) {
-            throw new KestrelException(
-                    "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
-        }
-        return new Tail(Position.START, Optional.empty());
+        return Optional.empty();
     }
 
     /** Visits records until the visitor returns false. An empty poll proves nothing; only the position does. */
@@ -134,9 +180,13 @@ final class Probe implements AutoCloseable {
     }
 
     private long offset(TopicPartition partition, OffsetSpec which, IsolationLevel isolation) {
+        return ask(partition, which, isolation).offset();
+    }
+
+    private ListOffsetsResult.ListOffsetsResultInfo ask(
+            TopicPartition partition, OffsetSpec which, IsolationLevel isolation) {
         return Brokers.await(brokers.admin()
-                        .listOffsets(Map.of(partition, which), new ListOffsetsOptions(isolation))
-                        .partitionResult(partition))
-                .offset();
+                .listOffsets(Map.of(partition, which), new ListOffsetsOptions(isolation))
+                .partitionResult(partition));
     }
 }

@@ -1,12 +1,12 @@
 package io.kestrel.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Receiver;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -20,9 +20,6 @@ final class Publication {
     /** Far above a publisher's window. */
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-    /** About a publisher's window. Nothing is sent during a commit, so a refill is faster with fewer of them. */
-    private static final int MAX_MESSAGES_A_TRANSACTION = 200_000;
-
     private static final long WAKE_MS = 10;
 
     private final Epoch epoch;
@@ -31,14 +28,18 @@ final class Publication {
     private final BlockingQueue<Block> blocks = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean over;
-    private volatile @Nullable Position tail;
-    private volatile long endOffset;
+    private volatile @Nullable Held held;
     private volatile long consumedId;
 
-    Publication(Epoch epoch, Receiver.Session session, Executor loop) {
+    /** What Kafka holds, unless it has lost its tail. */
+    private record Held(Fence.Producer producer, Position tail, Probe.End end) {}
+
+    /** {@code consumedId} stands until Kafka has been asked. */
+    Publication(Epoch epoch, Receiver.Session session, Executor loop, long consumedId) {
         this.epoch = epoch;
         this.session = session;
         this.loop = loop;
+        this.consumedId = consumedId;
     }
 
     Epoch epoch() {
@@ -51,12 +52,19 @@ final class Publication {
 
     /** Whether the fence has been answered, and the session goes on. */
     boolean isPublishing() {
-        return tail != null && !over;
+        return held != null && !over;
     }
 
-    /** An offset that Kafka's log has reached, unless it has lost its tail. */
-    long endOffset() {
-        return endOffset;
+    Probe.End end() {
+        return requireNonNull(held).end;
+    }
+
+    long brokerTimeMs() {
+        return requireNonNull(held).producer.brokerTimeMs();
+    }
+
+    long consumedId() {
+        return consumedId;
     }
 
     /** On the loop. */
@@ -64,16 +72,11 @@ final class Publication {
         over = true;
     }
 
-    /** On the loop. */
+    /** On the loop. An empty block waits for {@link #onStillHeld}, since only Kafka can say what it holds. */
     void append(Block block) {
-        if (block.count() == 0) {
-            // Behind a transaction it stays unanswered, or a stuck commit would look like progress.
-            if (queuedBytes.get() == 0) {
-                report();
-            }
-        } else if (queuedBytes.addAndGet(block.messages().capacity()) > MAX_QUEUED_BYTES) {
+        if (queuedBytes.addAndGet(block.messages().capacity()) > MAX_QUEUED_BYTES) {
             fail("more than " + MAX_QUEUED_BYTES + " bytes are waiting for Kafka");
-        } else {
+        } else if (block.count() > 0) {
             blocks.add(block.copy());
         }
     }
@@ -90,23 +93,29 @@ final class Publication {
         return false;
     }
 
-    /** Whatever has been appended, up to a transaction's worth. Waits a moment, and may return nothing. */
-    List<Block> take() throws InterruptedException {
-        List<Block> taken = new ArrayList<>();
-        long messages = 0;
-        for (Block block = blocks.poll(WAKE_MS, TimeUnit.MILLISECONDS); block != null; ) {
-            taken.add(block);
-            messages += block.count();
-            block = messages < MAX_MESSAGES_A_TRANSACTION ? blocks.poll() : null;
-        }
-        return taken;
+    /** The next block that has been appended, or null if none comes in time. */
+    @Nullable
+    Block take(long waitMs) throws InterruptedException {
+        return blocks.poll(waitMs, TimeUnit.MILLISECONDS);
     }
 
-    void onCommitted(List<Block> committed, Position newTail, long newEndOffset) {
-        tail = newTail;
-        endOffset = newEndOffset;
-        committed.forEach(block -> queuedBytes.addAndGet(-block.messages().capacity()));
+    void onFenced(Fence.Producer producer, Position tail, Probe.End end) {
+        held = new Held(producer, tail, end);
         report();
+    }
+
+    void onHeld(Position tail, long endOffset, int messageBytes) {
+        Held before = requireNonNull(held);
+        held = new Held(before.producer, tail, new Probe.End(endOffset, before.end.leaderEpoch()));
+        queuedBytes.addAndGet(-messageBytes);
+        report();
+    }
+
+    /** Behind an unanswered batch it says nothing, or a stuck write would look like progress. */
+    void onStillHeld() {
+        if (queuedBytes.get() == 0) {
+            report();
+        }
     }
 
     void onConsumed(long id) {
@@ -122,10 +131,8 @@ final class Publication {
 
     private void report() {
         tell(() -> {
-            Position held = tail;
-            if (held != null) {
-                session.onTail(held, Math.min(consumedId, held.id()), Pressure.NONE);
-            }
+            Position tail = requireNonNull(held).tail;
+            session.onTail(tail, Math.min(consumedId, tail.id()), Pressure.NONE);
         });
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -20,6 +21,9 @@ final class TopicKeeper implements AutoCloseable {
     private final Probe probe;
     private final Consumers consumers;
     private volatile List<BusCall.Cursor> cursors = List.of();
+    private volatile List<String> notes = List.of();
+    private volatile boolean tablesSound;
+    private volatile boolean inspected;
     private long rounds;
 
     TopicKeeper(Brokers brokers, String stream) {
@@ -32,29 +36,40 @@ final class TopicKeeper implements AutoCloseable {
 
     /** Throws a {@link KestrelException} if the session must end. */
     void round(Publication session) {
-        long reachedOffset = session.endOffset();
-        long heldOffset;
-        try {
-            heldOffset = probe.highWatermark(partition);
-        } catch (TimeoutException away) {
-            throw new KestrelException(brokers.explain(away), away);
-        }
-        if (heldOffset < reachedOffset) {
-            // An idle publisher would not otherwise notice, and consumers would wait for the lost messages.
-            throw new KestrelException(
-                    partition.topic() + " ends at offset " + heldOffset + " but had reached " + reachedOffset);
-        }
+        requireTail(session);
+        session.onStillHeld();
         boolean sweep = ++rounds % ROUNDS_A_SWEEP == 0;
-        if (sweep) {
+        if (sweep || !inspected) {
             new Topics(brokers).checkStream(stream);
+            inspect();
+        }
+        if (!tablesSound) {
+            return;
         }
         cursors = consumers.cursors(stream);
         // A stream that has no consumer is never trimmed.
         long consumedId = cursors.stream().mapToLong(BusCall.Cursor::id).min().orElse(0);
         session.onConsumed(consumedId);
         if (sweep) {
-            deleteBefore(consumedId, reachedOffset);
+            consumers.preserve(stream);
+            deleteBefore(consumedId, session);
         }
+    }
+
+    /** Looks at the settings that do not stop the stream. For any thread. */
+    void inspect() {
+        var topics = new Topics(brokers);
+        List<String> found = new ArrayList<>();
+        try {
+            topics.checkTables();
+            tablesSound = true;
+        } catch (KestrelException e) {
+            tablesSound = false;
+            found.add("nothing more of " + stream + " is trimmed until the consumers' topics are in order");
+        }
+        found.addAll(topics.notesOn(stream));
+        notes = List.copyOf(found);
+        inspected = true;
     }
 
     /** As of the last round. For any thread. */
@@ -62,25 +77,46 @@ final class TopicKeeper implements AutoCloseable {
         return cursors;
     }
 
+    List<String> notes() {
+        return notes;
+    }
+
     @Override
     public void close() {
+        consumers.close();
         probe.close();
     }
 
+    /** An idle publisher would not otherwise notice a lost tail, and consumers would wait for the lost messages. */
+    private void requireTail(Publication session) {
+        Probe.End reached = session.end();
+        Probe.End held;
+        try {
+            held = probe.end(partition);
+        } catch (TimeoutException away) {
+            throw new KestrelException(brokers.explain(away), away);
+        }
+        if (held.offset() < reached.offset()) {
+            throw new KestrelException(
+                    partition.topic() + " ends at offset " + held.offset() + " but had reached " + reached.offset());
+        }
+        if (held.leaderEpoch() != reached.leaderEpoch()) {
+            throw new KestrelException("the leader of " + partition.topic() + " has changed");
+        }
+    }
+
     /** Keeps message {@code consumedId} itself and the tail, so that the topic never loses its last message. */
-    private void deleteBefore(long consumedId, long endOffset) {
+    private void deleteBefore(long consumedId, Publication session) {
         long startOffset = probe.startOffset(partition);
         long youngOffset = probe.offsetSince(
                 partition,
-                Math.max(0, System.currentTimeMillis() - brokers.settings().keepMs()));
+                Math.max(0, session.brokerTimeMs() - brokers.settings().keepMs()));
         if (youngOffset <= startOffset) {
             return;
         }
-        long keptId =
-                Math.min(consumedId, probe.tail(partition, endOffset).position().id());
-        long keptOffset = probe.first(partition, startOffset, endOffset)
-                .map(first -> Math.min(youngOffset, first.earliestOffsetOf(keptId)))
-                .orElse(startOffset);
+        long tailId = probe.tail(partition, session.end().offset()).position().id();
+        long keptId = Math.min(consumedId, tailId);
+        long keptOffset = keptId == 0 ? startOffset : Math.min(youngOffset, probe.offsetOf(partition, keptId));
         if (keptOffset > startOffset) {
             Brokers.await(brokers.admin()
                     .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(keptOffset)))

@@ -1,7 +1,5 @@
 package io.kestrel.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
@@ -11,6 +9,7 @@ import io.kestrel.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
@@ -20,9 +19,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a stream's topic by message ID. It trusts no stored offset: in doubt it starts at the topic's first record and jumps ahead
- * by the difference in IDs, which cannot overshoot. So it also finds its place again if Kafka loses and regains its tail.
- * For one thread at a time.
+ * Reads a stream's topic by message ID. It trusts no stored offset, and in doubt searches for its place. So it also finds
+ * that again if Kafka loses and regains its tail. For one thread at a time.
  */
 final class TopicReader implements AutoCloseable {
     static final int BLOCK_MESSAGES = 2048;
@@ -34,10 +32,11 @@ final class TopicReader implements AutoCloseable {
     private final String stream;
     private final TopicPartition partition;
     private final Landmarks landmarks;
+    private final Probe probe;
     private final Writer messages = new Writer();
     private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private Chain chain = Chain.after(0);
-    private boolean atStart;
+    private boolean placed;
     private long gapOffset = -1;
 
     TopicReader(Brokers brokers, String stream, Landmarks landmarks) {
@@ -45,14 +44,19 @@ final class TopicReader implements AutoCloseable {
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
         this.landmarks = landmarks;
+        this.probe = new Probe(brokers);
     }
 
     void moveTo(Chain from) {
         chain = from;
-        if (consumer != null) {
-            atStart = false;
-            consumer.seek(partition, landmarks.offsetAfter(from.lastId()));
-        }
+        placed = false;
+        gapOffset = -1;
+    }
+
+    /** Connects, so that the first poll after a failover need not. */
+    void standBy() {
+        consumer().beginningOffsets(List.of(partition));
+        probe.last(partition, probe.stableOffset(partition));
     }
 
     /**
@@ -62,94 +66,84 @@ final class TopicReader implements AutoCloseable {
      */
     @Nullable
     Block poll(Duration wait) {
-        if (consumer == null) {
-            consumer = brokers.consumer(FETCH_WAIT_MS, FETCH_BYTES);
-            consumer.assign(List.of(partition));
-            restart(consumer);
-        }
         try {
-            return take(consumer, consumer.poll(wait));
+            if (!placed) {
+                consumer().seek(partition, probe.offsetOf(partition, chain.lastId() + 1));
+                placed = true;
+            }
+            return take(consumer().poll(wait));
         } catch (InvalidOffsetException | RetriableException e) {
-            restart(consumer);
+            placed = false;
+            LockSupport.parkNanos(wait.toNanos());
             return null;
         }
     }
 
     @Override
     public void close() {
+        probe.close();
         if (consumer != null) {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
             consumer = null;
         }
     }
 
-    private @Nullable Block take(KafkaConsumer<?, ?> from, ConsumerRecords<ByteBuffer, ByteBuffer> records) {
-        Entry passed = null;
+    private KafkaConsumer<ByteBuffer, ByteBuffer> consumer() {
+        if (consumer == null) {
+            consumer = brokers.consumer(FETCH_WAIT_MS, FETCH_BYTES);
+            consumer.assign(List.of(partition));
+        }
+        return consumer;
+    }
+
+    private @Nullable Block take(ConsumerRecords<ByteBuffer, ByteBuffer> records) {
         Entry first = null;
         Entry last = null;
         messages.clear();
         for (var record : records) {
             Entry entry = Entry.decode(record);
-            if (entry == null) {
+            if (entry == null || (last == null && entry.last().id() <= chain.lastId())) {
                 continue;
             }
-            if (last == null && entry.last().id() <= chain.lastId()) {
-                passed = entry;
-                atStart = false;
-            } else if (last == null
+            if (last == null
                     ? entry.after().id() == chain.lastId()
                     : entry.after().equals(last.last())) {
                 first = first == null ? entry : first;
                 last = entry;
                 messages.bytes(entry.message());
             } else if (last == null) {
-                onGap(from, entry);
+                onGap(entry);
                 return null;
             } else {
-                from.seek(partition, entry.offset());
+                consumer().seek(partition, entry.offset());
                 break;
             }
         }
-        if (first != null && last != null) {
-            return deliver(new Block(first.after(), last.last(), Writer.copyOf(messages.view())), last.offset());
+        if (first == null || last == null) {
+            return null;
         }
-        if (passed != null && chain.lastId() - passed.last().id() > BLOCK_MESSAGES) {
-            long endOffset = requireNonNull(from.endOffsets(List.of(partition)).get(partition));
-            from.seek(partition, Math.min(endOffset, passed.earliestOffsetOf(chain.lastId() + 1)));
-        }
-        return null;
-    }
-
-    private Block deliver(Block block, long lastOffset) {
+        Block block = new Block(first.after(), last.last(), Writer.copyOf(messages.view()));
         chain.advance(stream, block).ifPresent(fault -> {
             throw fault;
         });
-        atStart = false;
-        landmarks.add(block.last().id(), lastOffset + 1);
+        landmarks.add(block.last().id(), last.offset() + 1);
         return block;
     }
 
-    private void onGap(KafkaConsumer<?, ?> from, Entry next) {
-        if (atStart) {
-            try (Probe probe = new Probe(brokers)) {
-                long lastId = probe.tail(partition, probe.stableOffset(partition))
-                        .position()
-                        .id();
-                throw new RangeUnavailableException(
-                        stream, NodeMessage.Absence.TRIMMED, next.after().id(), lastId);
-            }
-        }
-        // The offsets may have shifted under us. The gap is real only if a fresh search ends at it too.
-        if (next.offset() == gapOffset) {
+    /** The offsets may have shifted under us. The gap is real only if a fresh search ends at it too. */
+    private void onGap(Entry next) {
+        placed = false;
+        if (next.offset() != gapOffset) {
+            gapOffset = next.offset();
+        } else if (probe.last(partition, next.offset()).isPresent()) {
             throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
                     + next.after().id());
+        } else {
+            long lastId = probe.tail(partition, probe.stableOffset(partition))
+                    .position()
+                    .id();
+            throw new RangeUnavailableException(
+                    stream, NodeMessage.Absence.TRIMMED, next.after().id(), lastId);
         }
-        gapOffset = next.offset();
-        restart(from);
-    }
-
-    private void restart(KafkaConsumer<?, ?> from) {
-        atStart = true;
-        from.seekToBeginning(List.of(partition));
     }
 }

@@ -9,83 +9,162 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Creates a cluster's topics, and refuses settings under which Kafka could lose or reorder a message. */
 final class Topics {
-    private static final int REPLICAS = 3;
-    private static final int IN_SYNC = 2;
+    static final int REPLICAS = 3;
+    static final int IN_SYNC = 2;
+
     private static final String MIN_IN_SYNC = "min.insync.replicas";
+
+    /** A topic that has passed its check. */
+    record Topic(String name, Uuid id, Node leader, int maxBatchBytes) {
+        TopicPartition partition() {
+            return new TopicPartition(name, 0);
+        }
+    }
 
     private record Rule(String setting, String value, String otherwise) {}
 
     private static final Rule CLEAN_ELECTION =
             new Rule("unclean.leader.election.enable", "false", "a replica that lacks committed records could lead");
+    private static final Rule COMPACTED = new Rule("cleanup.policy", "compact", "a consumer could be forgotten");
+    private static final Rule SYNCED = new Rule("flush.messages", "1", "a power cut could lose a consumer's name");
     private static final List<Rule> STREAM_RULES = List.of(
             CLEAN_ELECTION,
             new Rule("cleanup.policy", "delete", "records without keys are refused"),
             new Rule("retention.ms", "-1", "messages could expire before a consumer has read them"),
             new Rule("retention.bytes", "-1", "messages could be dropped before a consumer has read them"));
-    private static final List<Rule> REGISTRY_RULES =
-            List.of(CLEAN_ELECTION, new Rule("cleanup.policy", "compact", "a consumer's name could expire"));
+    private static final List<Rule> NAMES_RULES = List.of(CLEAN_ELECTION, COMPACTED, SYNCED);
+    private static final List<Rule> POSITIONS_RULES = List.of(CLEAN_ELECTION, COMPACTED);
+
+    /** The newest segment is never compacted, and every reader of a table reads it whole. */
+    private static final String TABLE_SEGMENT_BYTES = Integer.toString(1 << 20);
 
     private final Brokers brokers;
+    private final KafkaSettings settings;
 
     Topics(Brokers brokers) {
         this.brokers = brokers;
+        this.settings = brokers.settings();
     }
 
     /** Creates what is missing, with three replicas or one on each broker, and checks everything. */
     void prepare(List<String> streams) {
-        // Brokers that are down count, or an outage during creation would leave the topics with too few replicas.
-        Collection<Node> known = Brokers.await(brokers.admin()
-                .describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
-                .nodes());
+        Collection<Node> known = knownBrokers();
         int replicas = Math.min(REPLICAS, known.size());
-        known.stream().filter(broker -> !broker.isFenced()).forEach(broker -> checkBroker(broker, replicas));
-        Map<String, List<Rule>> topics = new LinkedHashMap<>();
-        topics.put(brokers.settings().registry().topic(), REGISTRY_RULES);
-        streams.forEach(stream -> topics.put(brokers.settings().name(stream), STREAM_RULES));
+        live(known).forEach(broker -> broker.require(replicas));
+        Map<String, List<Rule>> topics = rulesOf(streams);
         create(topics, replicas);
+        syncNames();
         topics.forEach((topic, rules) -> check(topic, rules, replicas));
     }
 
     void delete(List<String> streams) {
-        List<String> topics =
-                new ArrayList<>(List.of(brokers.settings().registry().topic()));
-        streams.forEach(stream -> topics.add(brokers.settings().name(stream)));
+        List<String> topics = new ArrayList<>(rulesOf(streams).keySet());
         topics.retainAll(Brokers.await(brokers.admin().listTopics().names()));
         Brokers.await(brokers.admin().deleteTopics(topics).all());
     }
 
-    /** Settings can change at any time, so publishers check again and again. */
-    void checkStream(String stream) {
-        String topic = brokers.settings().name(stream);
+    /** Settings can change at any time, so publishers check again and again. One replica short loses nothing yet. */
+    Topic checkStream(String stream) {
+        return checkExisting(settings.name(stream), STREAM_RULES, IN_SYNC);
+    }
+
+    /** While these are refused, the list of consumers cannot be trusted. */
+    void checkTables() {
+        rulesOf(List.of()).forEach((topic, rules) -> checkExisting(topic, rules, IN_SYNC));
+    }
+
+    /** What weakens a promise without stopping the stream. */
+    List<String> notesOn(String stream) {
+        List<String> notes = new ArrayList<>();
+        Collection<Node> known = knownBrokers();
+        int replicas = Math.min(REPLICAS, known.size());
+        rulesOf(List.of(stream))
+                .forEach((topic, rules) ->
+                        refusal(() -> checkExisting(topic, rules, REPLICAS)).ifPresent(notes::add));
         try {
-            check(topic, STREAM_RULES, 1);
-        } catch (UnknownTopicOrPartitionException e) {
-            throw new KestrelException(brokers.settings() + " has no topic " + topic, e);
+            for (BrokerSettings broker : live(known)) {
+                refusal(() -> broker.require(replicas)).ifPresent(notes::add);
+                broker.slowFailover().filter(note -> known.size() > 1).ifPresent(notes::add);
+            }
+        } catch (ClusterAuthorizationException hidden) {
+            notes.add("this node may not describe the settings of Kafka's brokers, so only up and setup check them");
         }
+        return notes.stream().distinct().toList();
+    }
+
+    /** Where a topic is, whatever its settings. */
+    Topic find(String topic) {
+        return check(topic, List.of(), 1);
+    }
+
+    private static Optional<String> refusal(Runnable check) {
+        try {
+            check.run();
+            return Optional.empty();
+        } catch (KestrelException e) {
+            return Optional.ofNullable(e.getMessage());
+        }
+    }
+
+    private Map<String, List<Rule>> rulesOf(List<String> streams) {
+        Map<String, List<Rule>> topics = new LinkedHashMap<>();
+        topics.put(settings.names().topic(), NAMES_RULES);
+        topics.put(settings.positions().topic(), POSITIONS_RULES);
+        streams.forEach(stream -> topics.put(settings.name(stream), STREAM_RULES));
+        return topics;
+    }
+
+    /** Brokers that are down count, or an outage during creation would leave the topics with too few replicas. */
+    private Collection<Node> knownBrokers() {
+        try {
+            return Brokers.await(brokers.admin()
+                    .describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+                    .nodes());
+        } catch (UnsupportedVersionException e) {
+            throw new KestrelException(settings + " is too old: Kestrel needs Kafka 4.0 or later", e);
+        }
+    }
+
+    private List<BrokerSettings> live(Collection<Node> known) {
+        return known.stream()
+                .filter(broker -> !broker.isFenced())
+                .map(broker -> BrokerSettings.of(brokers, broker))
+                .toList();
     }
 
     private void create(Map<String, List<Rule>> topics, int replicas) {
         Set<String> existing = Brokers.await(brokers.admin().listTopics().names());
         List<NewTopic> missing = new ArrayList<>();
         topics.forEach((topic, rules) -> {
-            Map<String, String> settings = new HashMap<>();
-            rules.forEach(rule -> settings.put(rule.setting(), rule.value()));
-            settings.put(MIN_IN_SYNC, Integer.toString(Math.min(IN_SYNC, replicas)));
+            Map<String, String> wanted = new HashMap<>();
+            rules.forEach(rule -> wanted.put(rule.setting(), rule.value()));
+            wanted.put(MIN_IN_SYNC, Integer.toString(Math.min(IN_SYNC, replicas)));
+            if (rules.contains(COMPACTED)) {
+                wanted.put("segment.bytes", TABLE_SEGMENT_BYTES);
+            }
             if (!existing.contains(topic)) {
-                missing.add(new NewTopic(topic, 1, (short) replicas).configs(settings));
+                missing.add(new NewTopic(topic, 1, (short) replicas).configs(wanted));
             }
         });
         try {
@@ -95,11 +174,35 @@ final class Topics {
         }
     }
 
-    private void check(String topic, List<Rule> rules, int leastReplicas) {
+    /** Release 0.1.0 made the topic without this. */
+    private void syncNames() {
+        String topic = settings.names().topic();
+        if (!Settings.of(brokers, ConfigResource.Type.TOPIC, topic)
+                .text(SYNCED.setting())
+                .equals(SYNCED.value())) {
+            var change = new AlterConfigOp(new ConfigEntry(SYNCED.setting(), SYNCED.value()), AlterConfigOp.OpType.SET);
+            Brokers.await(brokers.admin()
+                    .incrementalAlterConfigs(
+                            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                    .all());
+            throw new TimeoutException("the brokers have yet to apply " + SYNCED.setting() + " to " + topic);
+        }
+    }
+
+    private Topic checkExisting(String topic, List<Rule> rules, int wantedReplicas) {
+        try {
+            return check(topic, rules, Math.min(wantedReplicas, knownBrokers().size()));
+        } catch (UnknownTopicOrPartitionException e) {
+            throw new KestrelException(settings + " has no topic " + topic + "; kestrel setup creates it", e);
+        }
+    }
+
+    private Topic check(String topic, List<Rule> rules, int leastReplicas) {
         var described = brokers.admin().describeTopics(List.of(topic)).allTopicNames();
-        Config config = configOf(new ConfigResource(ConfigResource.Type.TOPIC, topic));
+        Settings actual = Settings.of(brokers, ConfigResource.Type.TOPIC, topic);
         TopicDescription layout = requireNonNull(Brokers.await(described).get(topic));
-        int replicas = layout.partitions().get(0).replicas().size();
+        TopicPartitionInfo partition = layout.partitions().get(0);
+        int replicas = partition.replicas().size();
         List<String> faults = new ArrayList<>();
         if (layout.partitions().size() != 1) {
             faults.add("it has " + layout.partitions().size() + " partitions, and only one keeps the order");
@@ -107,55 +210,17 @@ final class Topics {
         if (replicas < leastReplicas) {
             faults.add("it has " + replicas + " replicas, not " + leastReplicas);
         }
-        requireAtLeast(config, MIN_IN_SYNC, Math.min(IN_SYNC, replicas), faults);
+        actual.requireAtLeast(MIN_IN_SYNC, Math.min(IN_SYNC, replicas), faults);
         for (Rule rule : rules) {
-            String value = valueOf(config, rule.setting());
+            String value = actual.text(rule.setting());
             if (!rule.value().equals(value)) {
                 faults.add(rule.setting() + " is " + value + ", not " + rule.value() + ", so " + rule.otherwise());
             }
         }
-        refuse("topic " + topic, faults);
-    }
-
-    /** The fence and each commit's outcome are kept in the transaction log, which must be as safe as the topics. */
-    private void checkBroker(Node broker, int replicas) {
-        Config config = configOf(new ConfigResource(ConfigResource.Type.BROKER, broker.idString()));
-        List<String> faults = new ArrayList<>();
-        requireAtLeast(config, "transaction.state.log.min.isr", Math.min(IN_SYNC, replicas), faults);
-        for (String factor : List.of("transaction.state.log.replication.factor", "offsets.topic.replication.factor")) {
-            requireAtLeast(config, factor, replicas, faults);
-            if (replicas < REPLICAS && Integer.parseInt(valueOf(config, factor)) > replicas) {
-                faults.add(
-                        factor + " is " + valueOf(config, factor) + ", more than the " + replicas + " brokers known");
-            }
+        Settings.refuse("topic " + topic, faults);
+        if (partition.leader() == null || partition.leader().isEmpty()) {
+            throw new LeaderNotAvailableException(topic + " has no leader");
         }
-        refuse("broker " + broker.id(), faults);
-    }
-
-    private Config configOf(ConfigResource resource) {
-        return requireNonNull(
-                Brokers.await(brokers.admin().describeConfigs(List.of(resource)).all())
-                        .get(resource));
-    }
-
-    private static void requireAtLeast(Config config, String setting, int least, List<String> faults) {
-        String value = valueOf(config, setting);
-        if (Integer.parseInt(value) < least) {
-            faults.add(setting + " is " + value + ", below " + least + ", so one broker's death could lose a commit");
-        }
-    }
-
-    private static String valueOf(Config config, String setting) {
-        ConfigEntry entry = config.get(setting);
-        if (entry == null || entry.value() == null) {
-            throw new KestrelException("Kafka does not reveal " + setting + ", so it cannot be checked");
-        }
-        return entry.value();
-    }
-
-    private static void refuse(String subject, List<String> faults) {
-        if (!faults.isEmpty()) {
-            throw new KestrelException("Kafka's " + subject + " is refused: " + String.join("; ", faults));
-        }
+        return new Topic(topic, layout.topicId(), partition.leader(), (int) actual.number("max.message.bytes"));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Chain;
 import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.client.StreamConsumer;
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
@@ -15,23 +16,39 @@ import io.kestrel.stream.Source;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ExtendWith(KafkaScenario.SharedBrokers.class)
 class KafkaBusTest extends KafkaScenario {
+    KafkaBusTest() {
+        super(SharedBrokers.kafka);
+    }
+
     @Test
     void aReaderStartsAtAnyIdAlthoughMarkersShiftTheOffsets() {
         Leader leader = leader(1);
         for (long id = 1; id <= 30; id++) {
             publish(leader, id);
+            if (id % 5 == 0) {
+                leader.fence();
+            }
         }
         publish(leader, 100_000);
 
@@ -41,6 +58,123 @@ class KafkaBusTest extends KafkaScenario {
                 readThrough(reader, afterId, 100_000);
             }
         }
+    }
+
+    @Test
+    void afterARepairReadersFindTheirPlaceAndNothingUnconsumedIsDeleted() {
+        try (Leader first = leader(1)) {
+            publish(first, 1_000);
+        }
+        bus.resumeAt(STREAM, HISTORY.block(50_000, 50_001), TIMEOUT);
+        Leader leader = leader(2);
+        publish(leader, 120_000);
+
+        for (long afterId : new long[] {50_000, 50_001, 60_000, 119_999}) {
+            readThrough(bus.read(STREAM, Chain.after(HISTORY.at(afterId))), afterId, 120_000);
+        }
+        StreamReader inTheGap = bus.read(STREAM, Chain.after(20_000));
+        assertThatThrownBy(() -> inTheGap.poll(TIMEOUT)).hasMessageContaining("lacks IDs 20001 to 50000");
+        bus.call(new BusCall.Register(STREAM, "only"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "only", 60_000), TIMEOUT);
+        await(() -> bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id() > 0, () -> "deletion");
+        assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id())
+                .isEqualTo(59_999);
+    }
+
+    @Test
+    void aPositionOutlivesItsGroupsOffset() {
+        try (Leader leader = leader(1)) {
+            publish(leader, 1_000);
+        }
+        bus.call(new BusCall.Register(STREAM, "idle"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "idle", 700), TIMEOUT);
+
+        expireOffsetOf("idle");
+
+        try (var reopened = StreamConsumer.open(bus, STREAM, "idle")) {
+            assertThat(reopened.poll(TIMEOUT).get(0).id()).isEqualTo(701);
+        }
+        bus.call(new BusCall.Retire(STREAM, "idle"), TIMEOUT);
+        assertThat(bus.call(new BusCall.Register(STREAM, "idle"), TIMEOUT).consumers())
+                .containsExactly(new BusCall.Cursor("idle", 0));
+    }
+
+    @Test
+    void aStockConsumerGetsItsExpiredOffsetBack() {
+        try (Leader leader = leader(1)) {
+            publish(leader, 1_000);
+        }
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        TopicPartition partition = settings.partition(STREAM);
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var consumers = new Consumers(brokers, probe);
+                var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
+            stock.assign(List.of(partition));
+            stock.commitSync(Map.of(partition, new OffsetAndMetadata(400)));
+            consumers.preserve(STREAM);
+
+            expireOffsetOf("risk");
+            consumers.preserve(STREAM);
+
+            assertThat(stock.position(partition)).isEqualTo(400);
+        }
+    }
+
+    @Test
+    void aTopicThatIsMovedToOneReplicaStopsThePublisher() {
+        Leader leader = leader(1);
+        publish(leader, 10);
+
+        Brokers.await(admin.alterPartitionReassignments(
+                        Map.of(settings.partition(STREAM), Optional.of(new NewPartitionReassignment(List.of(1)))))
+                .all());
+
+        await(() -> leader.failures.toString().contains("it has 1 replicas"), leader.failures::toString);
+    }
+
+    @Test
+    void theConsumersTopicIsCheckedAgainAndSetupSyncsThatOfTheFirstRelease() {
+        Leader leader = leader(1);
+        publish(leader, 10);
+
+        set(settings.names().topic(), "flush.messages", Long.toString(Long.MAX_VALUE));
+
+        await(() -> leader.notes().toString().contains("could lose a consumer's name"), leader.notes()::toString);
+        assertThat(leader.notes()).anyMatch(note -> note.contains("nothing more of trades-1 is trimmed"));
+        publish(leader, 20);
+        bus.prepare(TIMEOUT);
+        try (var brokers = new Brokers(settings)) {
+            assertThat(new Topics(brokers).notesOn(STREAM)).isEmpty();
+        }
+    }
+
+    @Test
+    void aBrokerSettingThatBreaksAPromiseIsNamed() {
+        var stock = new BrokerSettings(
+                Node.noNode(),
+                new Settings(new Config(List.of(
+                        new ConfigEntry("broker.session.timeout.ms", "9000"),
+                        new ConfigEntry("transaction.state.log.min.isr", "2"),
+                        new ConfigEntry("transaction.state.log.replication.factor", "3"),
+                        new ConfigEntry("offsets.topic.replication.factor", "3"),
+                        new ConfigEntry("connections.max.idle.ms", "-1"),
+                        new ConfigEntry("producer.id.expiration.ms", "86400000")))));
+
+        assertThat(stock.slowFailover().orElseThrow()).contains("broker.session.timeout.ms is 9000");
+        assertThatThrownBy(() -> stock.require(3)).hasMessageContaining("connections.max.idle.ms is -1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "zstd"})
+    void batchesAreCompressedOnRequestAndFitTheTopicsLimit(String type) {
+        set(topic, "max.message.bytes", "10000");
+        var compressing = new KafkaSettings(kafka.bootstrap(), settings.cluster(), Map.of("compression.type", type), 0);
+        try (Leader leader = new Leader(compressing, STREAM, HISTORY, 1, 1).fence()) {
+            publish(leader, 5_000);
+        }
+
+        assertTopicIsHistoryThrough(5_000);
     }
 
     @Test
@@ -188,10 +322,7 @@ class KafkaBusTest extends KafkaScenario {
         "min.insync.replicas,1"
     })
     void aSettingThatCouldLoseMessagesIsRefused(String setting, String value) {
-        var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
-        Brokers.await(admin.incrementalAlterConfigs(
-                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
-                .all());
+        set(topic, setting, value);
 
         assertPublishingIsRefused(setting + " is " + value);
     }
@@ -221,6 +352,18 @@ class KafkaBusTest extends KafkaScenario {
         }
 
         assertThat(Brokers.await(admin.listTopics().names())).doesNotContain(settings.name("results-9"));
+    }
+
+    private void set(String name, String setting, String value) {
+        var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+        Brokers.await(admin.incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(change)))
+                .all());
+    }
+
+    private void expireOffsetOf(String consumer) {
+        Brokers.await(
+                admin.deleteConsumerGroups(List.of(settings.name(consumer))).all());
     }
 
     private void assertPublishingIsRefused(String cause) {

@@ -14,11 +14,19 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
+@ExtendWith(KafkaScenario.SharedBrokers.class)
 class KafkaFaultTest extends KafkaScenario {
+    KafkaFaultTest() {
+        super(SharedBrokers.kafka);
+    }
+
     @Test
     void aWokenLeaderCannotFlushItsBacklog() {
         Leader old = leader(1);
@@ -69,18 +77,18 @@ class KafkaFaultTest extends KafkaScenario {
                 old.failures::toString);
 
         assertThat(old.quorumRounds.get()).isEqualTo(1);
+        assertThat(bus.generationOf(STREAM, TIMEOUT)).isEqualTo(2);
         publish(restored, 2_000);
         assertTopicIsHistoryThrough(2_000);
     }
 
     @Test
-    void aCommitWhoseAnswerIsLostIsNotRepeated() {
+    void aBatchWhoseAnswerIsLostIsNotRepeated() {
         Leader leader = leader(1);
         publish(leader, 100);
 
-        RELAY.fate = Relay.Fate.ANSWER_LOST;
+        SharedBrokers.RELAY.loseNextAnswer(ApiKeys.PRODUCE);
         publish(leader, 200);
-        RELAY.fate = Relay.Fate.DELIVERED;
 
         assertThat(leader.failures).anyMatch(cause -> cause.contains("Timeout"));
         assertThat(leader.fencedAt).endsWith(200L);
@@ -89,19 +97,17 @@ class KafkaFaultTest extends KafkaScenario {
     }
 
     @Test
-    void aCommitThatArrivesAfterTheNextFenceDoesNothing() throws Exception {
+    void aBatchThatArrivesAfterTheNextFenceDoesNothing() {
         Leader leader = leader(1);
         publish(leader, 100);
-        RELAY.fate = Relay.Fate.HELD;
-        int before = RELAY.intercepted.get();
+        Relay.Trap batch = SharedBrokers.RELAY.holdNext(ApiKeys.PRODUCE);
         leader.produceThrough(200);
-        await(() -> RELAY.intercepted.get() > before, () -> "the commit to be held");
+        batch.awaitRequest();
         leader.close();
         Leader next = leader(2);
         await(() -> !next.fencedAt.isEmpty(), () -> "the next fence");
 
-        RELAY.deliverHeld();
-        RELAY.fate = Relay.Fate.DELIVERED;
+        assertThat(batch.deliver()).isTrue();
 
         assertThat(next.fencedAt).containsOnly(100L);
         assertTopicIsHistoryThrough(100);
@@ -109,11 +115,24 @@ class KafkaFaultTest extends KafkaScenario {
         assertTopicIsHistoryThrough(300);
     }
 
+    /** The backlog needs twice as long on this link as any request may take. */
+    @Test
+    void aRefillOverASlowLinkWritesEachMessageOnce() {
+        SharedBrokers.RELAY.bytesPerSecond = 500_000;
+        Leader leader = leader(1);
+
+        publish(leader, 60_000);
+
+        assertThat(leader.fencedAt).containsOnly(0L);
+        assertTopicIsHistoryThrough(60_000);
+    }
+
     @Test
     void anotherWritersRecordIsNoticedAndPassedOver() {
         Leader leader = leader(1);
         publish(leader, 100);
-        try (var stranger = Brokers.producer(settings.forProducer())) {
+        try (var stranger =
+                new KafkaProducer<byte[], byte[]>(settings.forProducer().originals())) {
             Brokers.await(stranger.send(new ProducerRecord<>(topic, "hello".getBytes(StandardCharsets.UTF_8))));
         }
 
@@ -128,7 +147,7 @@ class KafkaFaultTest extends KafkaScenario {
         Leader leader = leader(1);
         publish(leader, 100);
         leader.close();
-        Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(100)))
+        Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(-1)))
                 .all());
 
         Leader next = leader(2);
@@ -192,7 +211,7 @@ class KafkaFaultTest extends KafkaScenario {
     }
 
     private Path segmentOn(int broker) {
-        return kafka.dataOf(broker).resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+        return kafka.segmentOf(broker, topic + "-0");
     }
 
     private void awaitFullStrength() {

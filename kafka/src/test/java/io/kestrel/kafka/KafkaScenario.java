@@ -21,28 +21,33 @@ import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Gives each test topics of its own, on three brokers that all tests share. */
+/** Gives each test topics of its own. */
 @Timeout(180)
-@ExtendWith(KafkaScenario.SharedBrokers.class)
-@SuppressWarnings("NullAway.Init")
 abstract class KafkaScenario {
     static final String STREAM = "trades-1";
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     static final History HISTORY = new History(7, 120_000);
-    static final Relay RELAY = new Relay();
-    static LocalKafka kafka;
 
     private static final AtomicInteger CLUSTERS = new AtomicInteger();
 
-    final KafkaSettings settings = new KafkaSettings(kafka.bootstrap(), "c" + CLUSTERS.incrementAndGet(), Map.of(), 0);
-    final String topic = settings.name(STREAM);
-    final KafkaBus bus = new KafkaBus(settings, List.of(STREAM));
-    final Admin admin = kafka.admin();
+    final LocalKafka kafka;
+    final KafkaSettings settings;
+    final String topic;
+    final KafkaBus bus;
+    final Admin admin;
     private final List<Leader> leaders = new ArrayList<>();
+
+    KafkaScenario(LocalKafka kafka) {
+        this.kafka = kafka;
+        this.settings = new KafkaSettings(kafka.bootstrap(), "c" + CLUSTERS.incrementAndGet(), Map.of(), 0);
+        this.topic = settings.name(STREAM);
+        this.bus = new KafkaBus(settings, List.of(STREAM));
+        this.admin = kafka.admin();
+    }
 
     @BeforeEach
     void createTopics() {
@@ -51,7 +56,6 @@ abstract class KafkaScenario {
 
     @AfterEach
     void closeClients() {
-        RELAY.fate = Relay.Fate.DELIVERED;
         leaders.forEach(Leader::close);
         bus.close();
         admin.close();
@@ -95,7 +99,17 @@ abstract class KafkaScenario {
         }
     }
 
-    static final class SharedBrokers implements BeforeAllCallback {
+    /** Three brokers, started once for all the classes that ask for them. */
+    @SuppressWarnings("NullAway.Init")
+    static final class SharedBrokers implements BeforeAllCallback, AfterEachCallback {
+        static final Relay RELAY = new Relay();
+        static LocalKafka kafka;
+
+        @Override
+        public void afterEach(ExtensionContext context) {
+            RELAY.reset();
+        }
+
         @Override
         public void beforeAll(ExtensionContext context) throws IOException {
             if (kafka != null) {

@@ -68,6 +68,10 @@ final class Leader implements Receiver.Session, AutoCloseable {
         return receiver.consumers();
     }
 
+    List<String> notes() {
+        return receiver.notes();
+    }
+
     @Override
     public void onTail(Position tail, long consumed, Pressure pressure) {
         if (!tail.equals(history.at(tail.id()))) {

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +27,6 @@ public final class LocalKafka implements AutoCloseable {
 
     /** What docs/kafka.md recommends. */
     private static final String TUNED = """
-            add.partitions.to.txn.retry.backoff.ms=1
             broker.session.timeout.ms=2000
             broker.heartbeat.interval.ms=300
             """;
@@ -35,6 +35,7 @@ public final class LocalKafka implements AutoCloseable {
     private final int firstPort;
     private final int count;
     private final Map<Integer, Process> running = new TreeMap<>();
+    private final Map<String, String> environment = new HashMap<>();
     private String heapFlags = "-Xmx1g";
 
     private LocalKafka(Path folder, int firstPort, int count) {
@@ -70,12 +71,28 @@ public final class LocalKafka implements AutoCloseable {
 
     /** With {@code relayed}, clients are sent to {@link #relayPort}, which the caller must forward to the broker. */
     public void startAll(boolean relayed, String extraSettings) throws IOException {
-        Files.createDirectories(folder);
+        configure(relayed, extraSettings);
         for (int broker = 1; broker <= count; broker++) {
-            Files.writeString(settingsFile(broker), settings(broker, relayed) + TUNED + extraSettings);
             start(broker);
         }
         awaitBrokers();
+    }
+
+    /** For each broker's next start. */
+    void configure(boolean relayed, String extraSettings) throws IOException {
+        Files.createDirectories(folder);
+        for (int broker = 1; broker <= count; broker++) {
+            Files.writeString(settingsFile(broker), settings(broker, relayed) + TUNED + extraSettings);
+        }
+    }
+
+    /** Starts brokers with the library of the program faketime, and an offset such as -2h. */
+    void shiftClock(String offset) {
+        environment.putAll(Map.of(
+                "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
+                "FAKETIME", offset,
+                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
     }
 
     public String bootstrap() {
@@ -84,8 +101,12 @@ public final class LocalKafka implements AutoCloseable {
                 .collect(Collectors.joining(","));
     }
 
+    /** It comes in as the brokers do, past any relay. */
     public Admin admin() {
-        return Admin.create(new KafkaSettings(bootstrap(), "test", Map.of(), 0).forAdmin());
+        String peers = IntStream.rangeClosed(1, count)
+                .mapToObj(broker -> "127.0.0.1:" + peerPort(broker))
+                .collect(Collectors.joining(","));
+        return Admin.create(new KafkaSettings(peers, "test", Map.of(), 0).forAdmin());
     }
 
     public void start(int broker) throws IOException {
@@ -99,16 +120,19 @@ public final class LocalKafka implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         folder.resolve(broker + ".log").toFile()));
+        builder.environment().putAll(environment);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().put("JDK_JAVA_OPTIONS", heapFlags);
         running.put(broker, builder.start());
-        Files.writeString(
-                folder.resolve(broker + ".pid"),
-                requireNonNull(running.get(broker)).pid() + "\n");
+        Files.writeString(folder.resolve(broker + ".pid"), pid(broker) + "\n");
     }
 
     public void kill(int broker) {
         requireNonNull(running.remove(broker)).destroyForcibly().onExit().join();
+    }
+
+    public long pid(int broker) {
+        return requireNonNull(running.get(broker)).pid();
     }
 
     /** Waits until every broker serves. */
@@ -138,8 +162,21 @@ public final class LocalKafka implements AutoCloseable {
         return port(broker) + count;
     }
 
-    Path dataOf(int broker) {
-        return folder.resolve("data-" + broker);
+    Path segmentOf(int broker, String partition) {
+        return dataOf(broker).resolve(partition).resolve("0".repeat(20) + ".log");
+    }
+
+    /** The folder that holds a broker's data folder. */
+    public Path diskOf(int broker) {
+        return folder.resolve("disk-" + broker);
+    }
+
+    private Path dataOf(int broker) {
+        return diskOf(broker).resolve("data");
+    }
+
+    private int peerPort(int broker) {
+        return port(broker) + 3 * count;
     }
 
     private int controllerPort(int broker) {
@@ -154,7 +191,7 @@ public final class LocalKafka implements AutoCloseable {
         String voters = IntStream.rangeClosed(1, count)
                 .mapToObj(voter -> voter + "@127.0.0.1:" + controllerPort(voter))
                 .collect(Collectors.joining(","));
-        String peers = "PEERS://127.0.0.1:" + (port(broker) + 3 * count);
+        String peers = "PEERS://127.0.0.1:" + peerPort(broker);
         int replicas = Math.min(3, count);
         return String.join(
                 "\n",

@@ -9,26 +9,44 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
-/** Stands between the test's clients and its brokers, and can lose or delay the request that commits a transaction. */
+/** Stands between the test's clients and its brokers. It can be slow, delay one request, or lose one answer. */
 final class Relay implements AutoCloseable {
-    /** What happens to a commit. */
-    enum Fate {
-        DELIVERED,
-        ANSWER_LOST,
-        /** It waits in the network until {@link #deliverHeld}, although its producer has long given up. */
-        HELD
+    private static final int CHUNK_BYTES = 8 << 10;
+
+    /** What is done to the next request of one kind. */
+    static final class Trap {
+        private final ApiKeys kind;
+        private final boolean losesAnswer;
+        private final CompletableFuture<byte[]> caught = new CompletableFuture<>();
+        private final CompletableFuture<Void> released = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
+
+        private Trap(ApiKeys kind, boolean losesAnswer) {
+            this.kind = kind;
+            this.losesAnswer = losesAnswer;
+        }
+
+        byte[] awaitRequest() {
+            return caught.join();
+        }
+
+        /** Sends it on, by its own connection, although its sender may have long given up. False if that has closed. */
+        boolean deliver() {
+            released.complete(null);
+            return answered.join();
+        }
     }
 
-    final AtomicInteger intercepted = new AtomicInteger();
-    volatile Fate fate = Fate.DELIVERED;
+    volatile long bytesPerSecond = Long.MAX_VALUE;
 
     private final List<ServerSocket> listeners = new ArrayList<>();
-    private final List<Callable<Integer>> held = new CopyOnWriteArrayList<>();
+    private final AtomicReference<@Nullable Trap> armed = new AtomicReference<>();
 
     void forward(int fromPort, int toPort) throws IOException {
         var listener = new ServerSocket(fromPort, 50, InetAddress.getLoopbackAddress());
@@ -41,12 +59,29 @@ final class Relay implements AutoCloseable {
         });
     }
 
-    /** Sends the held commits, and returns once the brokers have answered them. */
-    void deliverHeld() throws Exception {
-        for (Callable<Integer> commit : held) {
-            commit.call();
+    Trap holdNext(ApiKeys kind) {
+        var trap = new Trap(kind, false);
+        armed.set(trap);
+        return trap;
+    }
+
+    void loseNextAnswer(ApiKeys kind) {
+        var trap = new Trap(kind, true);
+        trap.released.complete(null);
+        armed.set(trap);
+    }
+
+    void reset() {
+        armed.set(null);
+        bytesPerSecond = Long.MAX_VALUE;
+    }
+
+    /** As a client that connects again and repeats a request would. */
+    static void sendOnNewConnection(int port, byte[] request) throws IOException {
+        try (Socket broker = connect(port)) {
+            broker.getOutputStream().write(request);
+            readFrame(broker);
         }
-        held.clear();
     }
 
     @Override
@@ -57,37 +92,61 @@ final class Relay implements AutoCloseable {
     }
 
     private void serve(Socket client, int port) throws IOException {
+        var sprung = new CompletableFuture<Trap>();
         try (client;
                 Socket broker = connect(port)) {
             client.setTcpNoDelay(true);
-            spawn(() -> {
-                try (client) {
-                    broker.getInputStream().transferTo(client.getOutputStream());
-                }
-            });
-            var requests = new DataInputStream(client.getInputStream());
+            spawn(() -> passAnswers(broker, client, sprung));
             while (true) {
-                int length = requests.readInt();
-                ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(length);
-                requests.readFully(frame.array(), Integer.BYTES, length);
-                Fate now = frame.getShort(Integer.BYTES) == ApiKeys.END_TXN.id ? fate : Fate.DELIVERED;
-                switch (now) {
-                    case DELIVERED -> broker.getOutputStream().write(frame.array());
-                    case ANSWER_LOST -> sendAside(port, frame.array());
-                    case HELD -> held.add(() -> sendAside(port, frame.array()));
-                }
-                if (now != Fate.DELIVERED) {
-                    intercepted.incrementAndGet();
+                byte[] request = readFrame(client);
+                Trap trap = armed.get();
+                if (trap != null
+                        && ByteBuffer.wrap(request).getShort(Integer.BYTES) == trap.kind.id
+                        && armed.compareAndSet(trap, null)) {
+                    sprung.complete(trap);
+                    trap.caught.complete(request);
+                    trap.released.join();
+                    broker.getOutputStream().write(request);
+                    trap.answered.join();
+                } else {
+                    writeSlowly(broker, request);
                 }
             }
         }
     }
 
-    private static int sendAside(int port, byte[] request) throws IOException {
-        try (Socket broker = connect(port)) {
-            broker.getOutputStream().write(request);
-            return new DataInputStream(broker.getInputStream()).readInt();
+    private static void passAnswers(Socket broker, Socket client, CompletableFuture<Trap> sprung) throws IOException {
+        try (client) {
+            while (true) {
+                byte[] answer = readFrame(broker);
+                Trap trap = sprung.getNow(null);
+                if (trap != null) {
+                    trap.answered.complete(true);
+                }
+                if (trap == null || !trap.losesAnswer) {
+                    client.getOutputStream().write(answer);
+                }
+            }
+        } finally {
+            var unused = sprung.thenAccept(trap -> trap.answered.complete(false));
         }
+    }
+
+    private void writeSlowly(Socket broker, byte[] request) throws IOException {
+        for (int at = 0; at < request.length; at += CHUNK_BYTES) {
+            int length = Math.min(CHUNK_BYTES, request.length - at);
+            LockSupport.parkNanos(length * 1_000_000_000L / bytesPerSecond);
+            broker.getOutputStream().write(request, at, length);
+        }
+    }
+
+    private static byte[] readFrame(Socket socket) throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        int length = in.readInt();
+        byte[] frame =
+                ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
+        in.readFully(frame, Integer.BYTES, length);
+        return frame;
     }
 
     private static Socket connect(int port) throws IOException {

@@ -1,0 +1,133 @@
+package io.kestrel.kafka;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Position;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.requests.AbstractResponse;
+
+/**
+ * Writes one fence's blocks as idempotent batches. The partition takes a batch only under its latest epoch and directly
+ * after the previous one, so nothing behind a refused batch lands. For one thread.
+ */
+final class Appender {
+    private static final int LEAST_BATCH_BYTES = 16 << 10;
+    private static final int MOST_BATCH_BYTES = 1_000_000;
+
+    /** Room for the batch's header, the longest record and its {@link EpochHeader}. */
+    private static final int RESERVE_BYTES = 512;
+
+    /** Batches grow while the link carries them quickly, and shrink long before one would time out. */
+    private static final long QUICK_NS = 400_000_000;
+
+    private static final long SLOW_NS = 1_000_000_000;
+    private static final long WAIT_MS = 10;
+
+    /** Told of each batch that every replica in sync holds. */
+    interface Listener {
+        void onHeld(Position tail, long endOffset, int messageBytes);
+    }
+
+    private record Batch(Position last, int count, int messageBytes, boolean full, long sentNs) {}
+
+    private final BrokerLink link;
+    private final Topics.Topic topic;
+    private final Fence.Producer producer;
+    private final Compression compression;
+    private final Header[] epochHeader;
+    private final Listener listener;
+    private final int mostBytes;
+    private final ByteBuffer buffer;
+    private final Entry.Encoder entries = new Entry.Encoder();
+    private final Deque<Batch> inFlight = new ArrayDeque<>();
+    private int batchBytes;
+    private int sequence;
+    private long endOffset;
+
+    Appender(
+            KafkaSettings settings,
+            BrokerLink link,
+            Topics.Topic topic,
+            Fence.Producer producer,
+            Epoch epoch,
+            long endOffset,
+            Listener listener) {
+        this.link = link;
+        this.topic = topic;
+        this.producer = producer;
+        this.compression = settings.compression();
+        this.epochHeader = new Header[] {EpochHeader.of(epoch)};
+        this.endOffset = endOffset;
+        this.listener = listener;
+        this.mostBytes = Math.min(MOST_BATCH_BYTES, topic.maxBatchBytes());
+        this.batchBytes = Math.min(LEAST_BATCH_BYTES, mostBytes);
+        this.buffer = ByteBuffer.allocate(mostBytes);
+    }
+
+    /** The block follows the last one, and is kept. */
+    void add(Block block) {
+        entries.add(block);
+    }
+
+    boolean isIdle() {
+        return inFlight.isEmpty() && !entries.hasNext();
+    }
+
+    /**
+     * Sends what it may, and waits a moment for an answer. A broker replicates a connection's batches one at a time, so
+     * a small batch behind another would only make the next wait for two rounds. A full one is worth sending ahead.
+     */
+    void poll() {
+        if (entries.hasNext() && (inFlight.isEmpty() || entries.bytesLeft() >= batchBytes) && link.canSend()) {
+            send();
+        }
+        AbstractResponse answer = link.poll(isIdle() ? 0 : WAIT_MS);
+        if (answer != null) {
+            onLanded(inFlight.removeFirst(), BrokerLink.offsetOf(answer));
+        }
+    }
+
+    /** The one buffer is free again by now, since a link takes no request while it writes another. */
+    private void send() {
+        MemoryRecordsBuilder records =
+                MemoryRecords.builder(buffer.clear(), compression, 0, producer.id(), producer.epoch(), sequence, false);
+        long timeMs = producer.brokerTimeMs();
+        int count = 0;
+        int messageBytes = 0;
+        boolean full;
+        do {
+            ByteBuffer value = entries.next();
+            count++;
+            messageBytes += value.remaining() - Entry.HEAD_BYTES;
+            full = records.uncompressedBytesWritten() + 2 * RESERVE_BYTES > batchBytes;
+            records.append(timeMs, null, value, full || !entries.hasNext() ? epochHeader : Record.EMPTY_HEADERS);
+        } while (!full && entries.hasNext());
+        sequence = DefaultRecordBatch.incrementSequence(sequence, count);
+        inFlight.addLast(new Batch(entries.position(), count, messageBytes, full, System.nanoTime()));
+        link.send(BrokerLink.append(topic, records.build()));
+    }
+
+    private void onLanded(Batch batch, long offset) {
+        if (offset != endOffset) {
+            throw new KestrelException(batch.count + " records landed at offset " + offset + " of " + topic.name()
+                    + ", whose tail was at " + endOffset);
+        }
+        endOffset += batch.count;
+        long tookNs = System.nanoTime() - batch.sentNs;
+        if (tookNs > SLOW_NS && batchBytes / 2 >= LEAST_BATCH_BYTES) {
+            batchBytes /= 2;
+        } else if (tookNs < QUICK_NS && batch.full) {
+            batchBytes = Math.min(mostBytes, 2 * batchBytes);
+        }
+        listener.onHeld(batch.last, endOffset, batch.messageBytes);
+    }
+}

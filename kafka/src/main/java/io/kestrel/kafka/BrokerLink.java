@@ -1,0 +1,154 @@
+package io.kestrel.kafka;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one broker, for requests that Kafka's public clients do not offer. It never connects a second time,
+ * and never repeats a request, which is what the safety of {@link Fence} rests on. For one thread.
+ */
+final class BrokerLink implements AutoCloseable {
+    static final int MAX_IN_FLIGHT = 2;
+
+    private static final int TIMEOUT_MS = (int) KafkaSettings.STEP.toMillis();
+    private static final long POLL_MS = 10;
+
+    private final Node broker;
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient client;
+    private final Deque<ClientResponse> answers = new ArrayDeque<>();
+
+    BrokerLink(KafkaSettings settings, Node broker) {
+        this.broker = broker;
+        this.client = ClientUtils.createNetworkClient(
+                settings.forProducer(),
+                List.of(),
+                "kestrel",
+                metrics,
+                "kestrel",
+                new LogContext(),
+                new ApiVersions(),
+                Time.SYSTEM,
+                MAX_IN_FLIGHT,
+                TIMEOUT_MS,
+                null,
+                new ManualMetadataUpdater(List.of(broker)),
+                new DefaultHostResolver(),
+                null,
+                null);
+        try {
+            if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, TIMEOUT_MS)) {
+                throw new TimeoutException("broker " + broker.id() + " does not answer");
+            }
+        } catch (IOException e) {
+            close();
+            throw new NetworkException("cannot connect to broker " + broker.id());
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** False while a request is still being written, too many are unanswered, or the broker throttles us. */
+    boolean canSend() {
+        return client.isReady(broker, Time.SYSTEM.milliseconds());
+    }
+
+    void send(AbstractRequest.Builder<?> request) {
+        long nowMs = Time.SYSTEM.milliseconds();
+        client.send(client.newClientRequest(broker.idString(), request, nowMs, true), nowMs);
+    }
+
+    /** The next answer, in the order of the requests, or null if none has come. Throws once the connection is gone. */
+    @Nullable
+    AbstractResponse poll(long waitMs) {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptException("closed");
+        }
+        if (answers.isEmpty()) {
+            answers.addAll(client.poll(waitMs, Time.SYSTEM.milliseconds()));
+        }
+        ClientResponse answer = answers.poll();
+        if (answer != null && answer.hasResponse()) {
+            return answer.responseBody();
+        }
+        if (answer != null && answer.versionMismatch() != null) {
+            throw answer.versionMismatch();
+        }
+        if (answer != null && answer.wasTimedOut()) {
+            throw new TimeoutException("broker " + broker.id() + " has not answered in " + TIMEOUT_MS + " ms");
+        }
+        if (answer != null || client.connectionFailed(broker)) {
+            throw new NetworkException("the connection to broker " + broker.id() + " has closed");
+        }
+        return null;
+    }
+
+    <T extends AbstractResponse> T call(AbstractRequest.Builder<?> request, Class<T> answerType) {
+        while (!canSend()) {
+            poll(POLL_MS);
+        }
+        send(request);
+        AbstractResponse answer;
+        do {
+            answer = poll(POLL_MS);
+        } while (answer == null);
+        return answerType.cast(answer);
+    }
+
+    /** Asks that every replica in sync hold the batch. */
+    static ProduceRequest.Builder append(Topics.Topic topic, MemoryRecords batch) {
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MS);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(topic.name())
+                        .setTopicId(topic.id())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+        return ProduceRequest.builder(request);
+    }
+
+    /** Where an {@link #append} landed. Throws if it was refused. */
+    static long offsetOf(AbstractResponse answer) {
+        var outcome = ((ProduceResponse) answer)
+                .data()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .get(0);
+        if (outcome.errorCode() != Errors.NONE.code()) {
+            throw Errors.forCode(outcome.errorCode()).exception(outcome.errorMessage());
+        }
+        return outcome.baseOffset();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        metrics.close();
+    }
+}

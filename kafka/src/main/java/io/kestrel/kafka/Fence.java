@@ -1,0 +1,237 @@
+package io.kestrel.kafka;
+
+import io.kestrel.client.KestrelException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+
+/**
+ * Shuts every earlier writer out of a topic. A transaction with no records leaves a marker in the partition, after which
+ * the partition refuses lower epochs of that producer ID, with no help from the coordinator.
+ *
+ * <p>A partition can lose a marker, by a power cut or by forgetting an idle producer. Either comes only after the broker
+ * has closed the connections of those whom the marker shut out. So a writer connects <i>before</i> it fences, and
+ * writes on that connection alone. For one thread.
+ */
+final class Fence {
+    /** Nobody writes from this epoch on. Marking one closes a producer ID before Kafka replaces it at 32,767. */
+    static final short RETIRED_EPOCH = 32_700;
+
+    private static final int TRANSACTION_TIMEOUT_MS = 10_000;
+    private static final long ASK_AGAIN_NS = 1_000_000;
+
+    /** A broker looks for idle connections only now and then. */
+    private static final long CLOSING_MS = 5_000;
+
+    /** Who may write now, and the broker's clock when that was marked, so that no node's own clock matters. */
+    record Producer(long id, short epoch, long markedMs, long markedNs) {
+        long brokerTimeMs() {
+            return markedMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - markedNs);
+        }
+    }
+
+    private final Brokers brokers;
+    private final Topics.Topic topic;
+    private final BrokerLink link;
+    private final BooleanSupplier abandoned;
+    private long progressNs = System.nanoTime();
+
+    /** {@code link} is the one to the topic's leader that the caller will write on. */
+    Fence(Brokers brokers, Topics.Topic topic, BrokerLink link, BooleanSupplier abandoned) {
+        this.brokers = brokers;
+        this.topic = topic;
+        this.link = link;
+        this.abandoned = abandoned;
+    }
+
+    /** Returns once every replica in sync holds the marker. A transactional ID that is beyond use gives way to the next. */
+    Producer mark() {
+        for (int spare = 0; ; spare++) {
+            String transactionalId = topic.name() + (spare == 0 ? "" : "." + spare);
+            try (var coordinator = new BrokerLink(brokers.settings(), coordinatorOf(transactionalId))) {
+                Optional<Producer> marked = markAs(transactionalId, coordinator);
+                if (marked.isPresent()) {
+                    return marked.get();
+                }
+            }
+        }
+    }
+
+    /**
+     * The marker covers one producer ID. If the coordinator has lost an earlier one, a marker is written for it directly,
+     * which also ends a transaction that it left hanging.
+     */
+    void retireOthers(Producer own) {
+        for (ProducerState other : producers()) {
+            boolean hanging = other.currentTransactionStartOffset().isPresent();
+            if (other.producerId() != own.id() && (hanging || isLive(other))) {
+                try {
+                    Brokers.await(brokers.admin()
+                            .abortTransaction(new AbortTransactionSpec(
+                                    topic.partition(),
+                                    other.producerId(),
+                                    Short.MAX_VALUE,
+                                    other.coordinatorEpoch().orElse(0)))
+                            .all());
+                } catch (ClusterAuthorizationException refused) {
+                    requireGone(other, own, hanging);
+                }
+            }
+        }
+    }
+
+    Node coordinatorOf(String transactionalId) {
+        var request = new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData()
+                .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+                .setCoordinatorKeys(List.of(transactionalId)));
+        var found =
+                link.call(request, FindCoordinatorResponse.class).coordinators().get(0);
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return new Node(found.nodeId(), found.host(), found.port());
+    }
+
+    private Optional<Producer> markAs(String transactionalId, BrokerLink coordinator) {
+        var init = new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
+        List<ProducerState> known = producers();
+        while (true) {
+            requirePatience();
+            var issued = coordinator.call(init, InitProducerIdResponse.class).data();
+            if (issued.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code()) {
+                if (isStuck(transactionalId)) {
+                    return Optional.empty();
+                }
+                LockSupport.parkNanos(ASK_AGAIN_NS);
+                continue;
+            }
+            Errors.forCode(issued.errorCode()).maybeThrow();
+            progressNs = System.nanoTime();
+            int knownEpoch = find(known, issued.producerId())
+                    .map(ProducerState::producerEpoch)
+                    .orElse(-1);
+            if (knownEpoch >= RETIRED_EPOCH && issued.producerEpoch() < RETIRED_EPOCH) {
+                return Optional.empty();
+            }
+            // A coordinator that has lost its tail issues epochs a second time. Asking again raises them.
+            if (issued.producerEpoch() > knownEpoch && knownEpoch < RETIRED_EPOCH) {
+                abortNothing(transactionalId, coordinator, issued.producerId(), issued.producerEpoch());
+                known = producers();
+                ProducerState marked = find(known, issued.producerId())
+                        .filter(state -> state.producerEpoch() == issued.producerEpoch() && state.lastSequence() < 0)
+                        .orElseThrow(() -> new ProducerFencedException("another fence has overtaken this one"));
+                if (issued.producerEpoch() < RETIRED_EPOCH) {
+                    return Optional.of(new Producer(
+                            issued.producerId(), issued.producerEpoch(), marked.lastTimestamp(), System.nanoTime()));
+                }
+            }
+        }
+    }
+
+    /** The first version of the transaction protocol puts our own epoch in the marker, and needs no record. */
+    private void abortNothing(String transactionalId, BrokerLink coordinator, long producerId, short epoch) {
+        var add = AddPartitionsToTxnRequest.Builder.forClient(
+                transactionalId, producerId, epoch, List.of(topic.partition()));
+        coordinator
+                .call(add, AddPartitionsToTxnResponse.class)
+                .errorCounts()
+                .keySet()
+                .forEach(Errors::maybeThrow);
+        var end = new EndTxnRequestData()
+                .setTransactionalId(transactionalId)
+                .setProducerId(producerId)
+                .setProducerEpoch(epoch)
+                .setCommitted(false);
+        coordinator
+                .call(new EndTxnRequest.Builder(end, false), EndTxnResponse.class)
+                .error()
+                .maybeThrow();
+        // That answer comes before the marker is written, and until then the last writer can still add to the tail.
+        while (isEnding(describe(transactionalId))) {
+            requirePatience();
+            LockSupport.parkNanos(ASK_AGAIN_NS);
+        }
+    }
+
+    /** A coordinator gives up for good on a marker that the partition refuses. Only a lost tail puts it behind. */
+    private boolean isStuck(String transactionalId) {
+        // In this order another's fence cannot make the partition seem ahead.
+        List<ProducerState> known = producers();
+        TransactionDescription ending = describe(transactionalId);
+        return isEnding(ending)
+                && find(known, ending.producerId())
+                        .map(state -> state.producerEpoch() > ending.producerEpoch()
+                                || (state.producerEpoch() == ending.producerEpoch()
+                                        && state.currentTransactionStartOffset().isPresent()))
+                        .orElseGet(() -> known.stream().anyMatch(Fence::isLive));
+    }
+
+    /** A producer that has been silent for long enough has no connection left, and needs no marker. */
+    private void requireGone(ProducerState other, Producer own, boolean hanging) {
+        long leftMs = other.lastTimestamp()
+                + BrokerSettings.of(brokers, topic.leader()).idleConnectionMs()
+                + CLOSING_MS
+                - own.markedMs();
+        if (hanging || leftMs > 0) {
+            throw new KestrelException("Kafka's coordinator has lost producer " + other.producerId() + " of "
+                    + topic.name() + ". Shutting it out takes the right to Alter the cluster"
+                    + (hanging ? "" : ", or " + (leftMs / 60_000 + 1) + " more minutes"));
+        }
+    }
+
+    private void requirePatience() {
+        if (abandoned.getAsBoolean() || System.nanoTime() - progressNs > KafkaSettings.STEP.toNanos()) {
+            throw new TimeoutException("the fence of " + topic.name() + " has not completed");
+        }
+    }
+
+    private List<ProducerState> producers() {
+        var fromLeader = new DescribeProducersOptions().brokerId(topic.leader().id());
+        return Brokers.await(brokers.admin()
+                        .describeProducers(List.of(topic.partition()), fromLeader)
+                        .partitionResult(topic.partition()))
+                .activeProducers();
+    }
+
+    private TransactionDescription describe(String transactionalId) {
+        return Brokers.await(
+                brokers.admin().describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+
+    private static Optional<ProducerState> find(List<ProducerState> known, long producerId) {
+        return known.stream().filter(state -> state.producerId() == producerId).findFirst();
+    }
+
+    /** Whether a publisher may hold it. One that has never had a marker is some other program's. */
+    private static boolean isLive(ProducerState state) {
+        return state.coordinatorEpoch().isPresent() && state.producerEpoch() < RETIRED_EPOCH;
+    }
+
+    private static boolean isEnding(TransactionDescription transaction) {
+        return transaction.state() == TransactionState.PREPARE_ABORT
+                || transaction.state() == TransactionState.PREPARE_COMMIT;
+    }
+}

@@ -1,0 +1,94 @@
+package io.kestrel.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** A compacted topic that holds a value for each consumer of each stream. For one thread. */
+final class Table implements AutoCloseable {
+    /** Reading on from the last offset would miss a deletion that has been compacted away, or a new topic. */
+    private static final long REREAD_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Brokers brokers;
+    private final TopicPartition partition;
+    private final Probe probe;
+    private final NavigableMap<String, byte[]> rows = new TreeMap<>();
+    private long nextOffset;
+    private long readNs;
+    private @Nullable Writing writing;
+
+    private record Writing(Topics.Topic topic, BrokerLink link) {}
+
+    Table(Brokers brokers, TopicPartition partition, Probe probe) {
+        this.brokers = brokers;
+        this.partition = partition;
+        this.probe = probe;
+    }
+
+    /** By consumer, in the order of their names. */
+    Map<String, byte[]> of(String stream) {
+        catchUp();
+        String prefix = stream + "/";
+        Map<String, byte[]> values = new TreeMap<>();
+        rows.subMap(prefix, prefix + Character.MAX_VALUE)
+                .forEach((key, value) -> values.put(key.substring(prefix.length()), value));
+        return values;
+    }
+
+    /** Null deletes. Kafka's producer would have a broker create a missing topic, and stamp the record by our clock. */
+    void put(String stream, String consumer, byte @Nullable [] value) {
+        byte[] key = (stream + "/" + consumer).getBytes(StandardCharsets.UTF_8);
+        var batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(RecordBatch.NO_TIMESTAMP, key, value));
+        if (writing == null) {
+            Topics.Topic topic = new Topics(brokers).find(partition.topic());
+            writing = new Writing(topic, new BrokerLink(brokers.settings(), topic.leader()));
+        }
+        try {
+            BrokerLink.offsetOf(writing.link.call(BrokerLink.append(writing.topic, batch), ProduceResponse.class));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (writing != null) {
+            writing.link.close();
+            writing = null;
+        }
+    }
+
+    private void catchUp() {
+        long endOffset = probe.stableOffset(partition);
+        long fromOffset = nextOffset;
+        nextOffset = 0;
+        if (fromOffset == 0 || fromOffset > endOffset || System.nanoTime() - readNs > REREAD_NS) {
+            rows.clear();
+            readNs = System.nanoTime();
+            fromOffset = probe.startOffset(partition);
+        }
+        probe.scan(partition, fromOffset, endOffset, record -> {
+            String key = record.key() == null
+                    ? ""
+                    : StandardCharsets.UTF_8.decode(record.key()).toString();
+            if (record.value() == null) {
+                rows.remove(key);
+            } else {
+                rows.put(key, Utils.toArray(record.value()));
+            }
+            return true;
+        });
+        nextOffset = endOffset;
+    }
+}

@@ -1,0 +1,315 @@
+package io.kestrel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.Chain;
+import io.kestrel.protocol.BusCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The ways in which Kafka can lose a fence, on one broker that is restarted at will. Its coordinator's markers pass
+ * through the relay, and its clock is two hours behind the publishers'.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("NullAway.Init")
+class KafkaHazardTest extends KafkaScenario {
+    private static final Relay NETWORK = new Relay();
+    private static final String TRANSACTION_LOG = "__transaction_state-0";
+    private static final String SETTINGS = "inter.broker.listener.name=CLIENTS\n";
+
+    private static LocalKafka broker;
+
+    @TempDir
+    Path scratch;
+
+    KafkaHazardTest() {
+        super(broker);
+    }
+
+    @BeforeAll
+    static void startBroker(@TempDir Path folder) throws IOException {
+        broker = LocalKafka.on(folder, 1);
+        NETWORK.forward(broker.relayPort(1), broker.port(1));
+        broker.shiftClock("-2h");
+        broker.startAll(true, SETTINGS);
+        try (Admin first = broker.admin()) {
+            // Its first use creates the transaction log.
+            var patiently = new FenceProducersOptions().timeoutMs((int) TIMEOUT.toMillis());
+            Brokers.await(first.fenceProducers(List.of("first"), patiently).all());
+        }
+    }
+
+    @AfterAll
+    static void stopBroker() throws IOException {
+        broker.close();
+        NETWORK.close();
+    }
+
+    @Test
+    void aLeaderWhoseClockIsHoursAheadPublishesAndNamesConsumers() {
+        publish(leader(1), 100);
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "risk", 100), TIMEOUT);
+
+        var newest = Brokers.await(admin.listOffsets(Map.of(settings.partition(STREAM), OffsetSpec.maxTimestamp()))
+                .partitionResult(settings.partition(STREAM)));
+        assertThat(System.currentTimeMillis() - newest.timestamp())
+                .isGreaterThan(Duration.ofMinutes(110).toMillis());
+    }
+
+    @Test
+    void aLeaderThatWakesBeforeTheMarkerArrivesIsInItsSuccessorsTail() {
+        Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
+        Relay.Trap marker = NETWORK.holdNext(ApiKeys.WRITE_TXN_MARKERS);
+        Leader next = leader(2);
+        marker.awaitRequest();
+        await(() -> !next.failures.isEmpty(), () -> "the successor to give up on this marker");
+
+        assertThat(next.quorumRounds).hasValue(0);
+        batch.deliver();
+        marker.deliver();
+
+        publish(next, 300);
+        assertThat(next.fencedAt).containsOnly(200L);
+        assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void aPowerCutThatErasesTheFenceAndReissuesItsEpochClosesTheDeposedLeadersConnection() throws IOException {
+        Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
+        copy(topic + "-0");
+        copy(TRANSACTION_LOG);
+        Leader next = leader(2);
+        publish(next, 300);
+        next.close();
+
+        restartWithCopiesOf(topic + "-0", TRANSACTION_LOG);
+
+        assertThat(batch.deliver()).isFalse();
+        Leader third = leader(3);
+        publish(third, 400);
+        assertThat(third.fencedAt.get(0)).isEqualTo(100);
+        assertTopicIsHistoryThrough(400);
+    }
+
+    @Test
+    void aCoordinatorThatIsBehindThePartitionCatchesUp() throws IOException {
+        publishAndStop(1, 100);
+        copy(TRANSACTION_LOG);
+        for (int term = 2; term <= 5; term++) {
+            publishAndStop(term, 100L * term);
+        }
+        ProducerState before = producers().get(0);
+
+        restartWithCopiesOf(TRANSACTION_LOG);
+
+        publish(leader(6), 600);
+        assertThat(producers()).singleElement().satisfies(after -> {
+            assertThat(after.producerId()).isEqualTo(before.producerId());
+            assertThat(after.producerEpoch()).isGreaterThan(before.producerEpoch());
+        });
+        assertTopicIsHistoryThrough(600);
+    }
+
+    @Test
+    void aCoordinatorThatIsStuckOnARefusedMarkerIsPassedOver() throws IOException {
+        Relay.Trap marker = NETWORK.holdNext(ApiKeys.WRITE_TXN_MARKERS);
+        Leader first = leader(1);
+        marker.awaitRequest();
+        copy(TRANSACTION_LOG);
+        marker.deliver();
+        publish(first, 100);
+        first.close();
+        publishAndStop(2, 200);
+
+        restartWithCopiesOf(TRANSACTION_LOG);
+
+        publishAndStop(3, 300);
+        publishAndStop(4, 400);
+        assertThat(describe(topic).state()).isEqualTo(TransactionState.PREPARE_ABORT);
+        assertTopicIsHistoryThrough(400);
+    }
+
+    @Test
+    void aTopicOfTheFirstReleaseOpensWholeAlthoughAPowerCutLeftATransactionHanging() throws IOException {
+        copy(TRANSACTION_LOG);
+        try (var release = new FirstRelease(settings, STREAM)) {
+            for (long id = 0; id < 1_000; id += 100) {
+                release.send(HISTORY.block(id, id + 150)).abortTransaction();
+                release.send(HISTORY.block(id, id + 100)).commitTransaction();
+            }
+            release.send(HISTORY.block(1_000, 1_500));
+        }
+
+        restartWithCopiesOf(TRANSACTION_LOG);
+
+        Leader leader = leader(1);
+        publish(leader, 2_000);
+        assertThat(leader.fencedAt.get(0)).isEqualTo(1_000);
+        assertTopicIsHistoryThrough(2_000);
+        for (long afterId : new long[] {0, 99, 100, 777, 1_000, 1_999}) {
+            readThrough(bus.read(STREAM, Chain.after(HISTORY.at(afterId))), afterId, 2_000);
+        }
+    }
+
+    @Test
+    void aProducerIdIsRetiredBeforeItsEpochsRunOut() {
+        Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
+        long usedUp = producers().get(0).producerId();
+        var init = new InitProducerIdRequest.Builder(
+                new InitProducerIdRequestData().setTransactionalId(topic).setTransactionTimeoutMs(1_000));
+        try (var link = new BrokerLink(settings, new Node(1, "127.0.0.1", broker.port(1)))) {
+            for (int epoch = 0; epoch < Fence.RETIRED_EPOCH; ) {
+                epoch = link.call(init, InitProducerIdResponse.class).data().producerEpoch();
+            }
+        }
+        Leader next = leader(2);
+        await(() -> !next.fencedAt.isEmpty(), next.failures::toString);
+
+        assertThat(batch.deliver()).isTrue();
+
+        assertThat(describe(topic).producerId()).isNotEqualTo(usedUp);
+        assertThat(producers())
+                .filteredOn(state -> state.producerId() == usedUp)
+                .singleElement()
+                .satisfies(state -> assertThat(state.producerEpoch()).isBetween(32_700, 32_766));
+        assertTopicIsHistoryThrough(100);
+        publish(next, 300);
+        assertTopicIsHistoryThrough(300);
+    }
+
+    /** The last two change the broker for good. */
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void withoutTheRightToAlterTheClusterALostProducerIsWaitedOut() throws IOException {
+        copy(TRANSACTION_LOG);
+        publishAndStop(1, 100);
+        broker.configure(true, """
+                authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+                principal.builder.class=io.kestrel.kafka.ListenerPrincipal
+                super.users=User:PEERS;User:CONTROLLER
+                connections.max.idle.ms=1500
+                """);
+        restartWithCopiesOf(TRANSACTION_LOG);
+        String prefix = settings.name("");
+        try (Admin root = broker.admin()) {
+            Brokers.await(root.createAcls(List.of(
+                            allow(AclOperation.ALL, ResourceType.TOPIC, prefix, PatternType.PREFIXED),
+                            allow(AclOperation.ALL, ResourceType.GROUP, prefix, PatternType.PREFIXED),
+                            allow(AclOperation.ALL, ResourceType.TRANSACTIONAL_ID, prefix, PatternType.PREFIXED),
+                            allow(
+                                    AclOperation.DESCRIBE_CONFIGS,
+                                    ResourceType.CLUSTER,
+                                    Resource.CLUSTER_NAME,
+                                    PatternType.LITERAL)))
+                    .all());
+        }
+
+        publish(leader(2), 200);
+
+        assertThat(producers()).hasSize(2).allMatch(state -> state.producerEpoch() < Fence.RETIRED_EPOCH);
+        assertTopicIsHistoryThrough(200);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aBrokerClosesADeposedLeadersConnectionBeforeItForgetsTheFence() throws IOException {
+        broker.configure(true, SETTINGS + """
+                connections.max.idle.ms=1500
+                producer.id.expiration.ms=3000
+                producer.id.expiration.check.interval.ms=100
+                """);
+        restartWithCopiesOf();
+        Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
+        publishAndStop(2, 300);
+        await(() -> producers().isEmpty(), () -> "the broker to forget");
+
+        assertThat(batch.deliver()).isFalse();
+        assertTopicIsHistoryThrough(300);
+
+        // Nothing but the closed connection kept it out.
+        Relay.sendOnNewConnection(broker.port(1), batch.awaitRequest());
+        assertThatThrownBy(() -> assertTopicIsHistoryThrough(300)).hasMessageContaining("previous ID");
+    }
+
+    private Relay.Trap freezeWithABatchOnItsWay(long publishedId, long sentId) {
+        Leader old = leader(1);
+        publish(old, publishedId);
+        Relay.Trap batch = NETWORK.holdNext(ApiKeys.PRODUCE);
+        old.produceThrough(sentId);
+        batch.awaitRequest();
+        old.close();
+        return batch;
+    }
+
+    private static AclBinding allow(AclOperation operation, ResourceType type, String name, PatternType pattern) {
+        return new AclBinding(
+                new ResourcePattern(type, name, pattern),
+                new AccessControlEntry("User:CLIENTS", "*", operation, AclPermissionType.ALLOW));
+    }
+
+    private void publishAndStop(long term, long id) {
+        try (Leader leader = leader(term)) {
+            publish(leader, id);
+        }
+    }
+
+    /** Keeps a partition's log as it is now. */
+    private void copy(String partition) throws IOException {
+        Files.copy(broker.segmentOf(1, partition), scratch.resolve(partition));
+    }
+
+    /** A power cut, after which these partitions are as they were and the others have lost nothing. */
+    private void restartWithCopiesOf(String... partitions) throws IOException {
+        broker.kill(1);
+        for (String partition : partitions) {
+            Files.copy(scratch.resolve(partition), broker.segmentOf(1, partition), StandardCopyOption.REPLACE_EXISTING);
+        }
+        broker.start(1);
+        broker.awaitBrokers();
+    }
+
+    private List<ProducerState> producers() {
+        return Brokers.await(admin.describeProducers(List.of(settings.partition(STREAM)))
+                        .partitionResult(settings.partition(STREAM)))
+                .activeProducers();
+    }
+
+    private TransactionDescription describe(String transactionalId) {
+        return Brokers.await(
+                admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+}
