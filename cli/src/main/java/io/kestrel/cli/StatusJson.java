@@ -10,6 +10,7 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.List;
 
 /** A cluster's status for programs. */
 final class StatusJson {
@@ -51,11 +52,8 @@ final class StatusJson {
             json.writeNumberField("commit_index", replica.commitIndex());
             json.writeNumberField("applied_index", replica.appliedIndex());
             json.writeNumberField("snapshot_index", replica.snapshotIndex());
-            json.writeArrayFieldStart("alarms");
-            for (String alarm : replica.alarms()) {
-                json.writeString(alarm);
-            }
-            json.writeEndArray();
+            write(json, "alarms", replica.alarms());
+            write(json, "bus_notes", replica.busNotes());
             json.writeArrayFieldStart("members");
             for (Member member : replica.members()) {
                 json.writeString(member.name());
@@ -63,6 +61,14 @@ final class StatusJson {
             json.writeEndArray();
         }
         json.writeEndObject();
+    }
+
+    private static void write(JsonGenerator json, String field, List<String> texts) throws IOException {
+        json.writeArrayFieldStart(field);
+        for (String text : texts) {
+            json.writeString(text);
+        }
+        json.writeEndArray();
     }
 
     private static void write(JsonGenerator json, StreamState stream) throws IOException {

@@ -25,8 +25,10 @@ final class StatusTable {
                 .collect(Collectors.joining());
         String alarms = status.nodes().stream()
                 .flatMap(node -> Stream.ofNullable(node.replica())
-                        .flatMap(replica -> replica.alarms().stream())
-                        .map(alarm -> "ALARM in " + node.group() + ": " + alarm + "\n"))
+                        .flatMap(replica -> Stream.concat(
+                                replica.alarms().stream()
+                                        .map(alarm -> "ALARM in " + node.group() + ": " + alarm + "\n"),
+                                replica.busNotes().stream().map(note -> "Note: " + note + "\n"))))
                 .distinct()
                 .collect(Collectors.joining());
         return align(

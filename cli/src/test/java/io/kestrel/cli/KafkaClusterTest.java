@@ -20,6 +20,7 @@ import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,6 +56,10 @@ class KafkaClusterTest {
             Path file = Cluster.fileIn(test.dir());
             assertThat(file).content().contains("trim_margin_ms = 120000").doesNotContain("bus-1");
             Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
+            Path properties = Files.writeString(file.resolveSibling("secrets/kafka.properties"), "client.rack=a\n");
+            Files.setPosixFilePermissions(properties, PosixFilePermissions.fromString("rw-r--r--"));
+            test.run("up").failedWith(2, "kafka.properties is open to other users");
+            Files.setPosixFilePermissions(properties, PosixFilePermissions.fromString("rw-------"));
             test.ok("up --kafka " + kafka.bootstrap());
             Path tape = folder.resolve("tape.csv");
             Run.kestrel(List.of(

@@ -60,6 +60,14 @@ public record NodeStatus(
                 List.of());
     }
 
+    /** The settings of Kafka that weaken a promise, as this node last saw them. */
+    public List<String> busNotes() {
+        return outputs.stream()
+                .flatMap(output -> output.notes.stream())
+                .distinct()
+                .toList();
+    }
+
     public NodeStatus withAlarms(List<String> raised) {
         return new NodeStatus(
                 name,

@@ -1,10 +1,10 @@
 package io.kestrel.simulator;
 
-import io.kestrel.config.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.config.Tuning;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.simulator.exchange.Replica;
