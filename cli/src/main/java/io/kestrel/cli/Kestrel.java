@@ -42,6 +42,8 @@ public final class Kestrel {
             CreateCommand.class,
             FormatCommand.class,
             AddGroupCommand.class,
+            LedgerCommands.Add.class,
+            LedgerCommands.PrintSchema.class,
             CertifyCommand.class,
             SetupCommand.class,
             // Funds
@@ -49,6 +51,7 @@ public final class Kestrel {
             FundsCommands.Withdraw.class,
             FundsCommands.Balances.class,
             FundsCommands.Orders.class,
+            LedgerCommands.PrintStatement.class,
             // Listings
             AssetCommands.Assets.class,
             AssetCommands.AddAsset.class,
