@@ -11,7 +11,7 @@ scrape_configs:
     tls_config:
       ca_file: authority.pem          # from the cluster's secrets
     authorization:
-      credentials_file: kestrel.key   # the output of: kestrel key --config FILE read prometheus
+      credentials_file: kestrel.key   # the output of: kestrel key --config FILE metrics prometheus
     static_configs:
       # Each node's host, as its address gives it, and its http_port.
       - targets: ['10.0.0.1:7416', '10.0.0.2:7417', '10.0.0.3:7418']

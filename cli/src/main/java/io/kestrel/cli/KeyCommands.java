@@ -1,17 +1,23 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,8 +36,12 @@ final class KeyCommands {
                 description = "An account's number for trade; otherwise a name.")
         private String subject;
 
-        @Option(names = "--serial", paramLabel = "N", description = "Tells one subject's keys apart. Default: 1.")
-        private int serial = 1;
+        @Option(
+                names = "--serial",
+                paramLabel = "N",
+                description = "Tells one subject's keys apart. Default: key prints the first, revoke takes all.")
+        @Nullable
+        Integer serial;
 
         Identity identity() {
             if (scope == Scope.NODE) {
@@ -41,36 +51,61 @@ final class KeyCommands {
                 throw new IllegalArgumentException(
                         "a trade key's subject is an account's number, not '" + subject + "'");
             }
-            return new Identity(scope, subject, serial);
+            if (!Identity.isSubject(subject)) {
+                throw new IllegalArgumentException(
+                        "a key's subject is 1 to 64 letters, digits or . _ @ -, not '" + subject + "'");
+            }
+            return new Identity(scope, subject, serial != null ? serial : Serials.FIRST);
         }
     }
 
     @Command(name = "key", description = "Print a key. The same arguments always give the same key.")
     static final class Issue extends KeyCommand {
         @Override
-        void run(Cluster cluster) {
-            System.out.println(Keys.format(cluster.key(identity())));
+        void run(Cluster cluster) throws IOException {
+            Identity identity = identity();
+            if (identity.scope() == Scope.READ && BusCall.isReserved(identity.subject())) {
+                throw new IllegalArgumentException(
+                        "the name " + identity.subject() + " is the cluster's own; choose another for a read key");
+            }
+            String key = Keys.format(cluster.key(identity));
+            Serials.note(cluster, identity);
+            System.out.println(key);
         }
     }
 
     @Command(
             name = "revoke",
-            description = "Revoke a key for good, and end its sessions. Issue the next with a higher --serial.")
+            description =
+                    "Revoke a subject's keys for good, and end their sessions. Issue the next with a higher --serial.")
     static final class Revoke extends KeyCommand {
         @Override
         void run(Cluster cluster) throws IOException {
-            if (identity().equals(LedgerProcess.KEY)) {
-                throw new IllegalArgumentException("that is the key of the cluster's own ledger");
-            }
-            if (identity().equals(cluster.adminKey().identity())) {
+            Identity named = identity();
+            Collection<Integer> serials = serial != null ? List.of(serial) : Serials.of(cluster, named);
+            List<Identity> keys = serials.stream()
+                    .map(each -> new Identity(named.scope(), named.subject(), each))
+                    .toList();
+            if (keys.contains(cluster.adminKey().identity())) {
                 throw new IllegalArgumentException("this command is using that key; give it another with --key-file");
             }
-            Identity key = identity();
-            cluster.venue().changeEverywhere(new OmsChange.Revoke(key));
-            if (key.scope() != Scope.TRADE) {
-                new Maintenance(cluster, System.out::println).revokeOnReplicas(key);
+            boolean isNews = serial != null
+                    || cluster.venue().groups().stream()
+                            .anyMatch(group -> !Set.copyOf(group.revocations()).containsAll(keys));
+            for (Identity key : keys) {
+                if (key.scope() != Scope.TRADE) {
+                    new Maintenance(cluster, System.out::println).revokeOnReplicas(key);
+                }
+                cluster.venue().changeEverywhere(new OmsChange.Revoke(key));
             }
-            System.out.println("the key is revoked");
+            String which = (serials.size() > 1 ? "serials " : "serial ")
+                    + serials.stream().map(String::valueOf).collect(Collectors.joining(", "));
+            if (!isNews) {
+                throw new KestrelException(
+                        "nothing new was revoked: " + which + " had been revoked before, and no other is known here; "
+                                + "name a key that was printed elsewhere with --serial");
+            }
+            System.out.println("the key is revoked: " + which);
         }
     }
 

@@ -80,12 +80,14 @@ class MonitoringTest {
     }
 
     @Test
-    void withTlsTheMetricsNeedAReadKey() throws IOException {
+    void withTlsTheMetricsNeedAKeyThatOpensNothingElse() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--tls --replicas 1");
                 Cluster cluster = local.open()) {
-            String key = local.ok("key read prometheus").get(0);
+            String key = local.ok("key metrics prometheus").get(0);
             String nextKey = local.ok("key read prometheus --serial 2").get(0);
             Path keyFile = local.keyFile("read prometheus");
+            local.run("balances --key-file " + local.keyFile("metrics prometheus"))
+                    .failedWith(1, "a metrics key opens only /metrics");
             String tradeKey = local.ok("key trade 1").get(0);
             for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
                 awaitPage(cluster, node, "/ready", new Page(200, "ready\n"));
@@ -103,7 +105,8 @@ class MonitoringTest {
                 assertThatThrownBy(() -> URI.create(plain).toURL().openStream().close())
                         .isInstanceOf(IOException.class);
             }
-            local.ok("revoke read prometheus");
+            local.ok("revoke read prometheus --serial 1");
+            local.ok("revoke metrics prometheus");
             for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
                 awaitPage(cluster, node, "/metrics", key, new Page(401, "the key is revoked\n"));
             }

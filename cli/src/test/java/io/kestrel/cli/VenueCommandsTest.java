@@ -1,10 +1,15 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Outcome;
@@ -113,6 +118,28 @@ class VenueCommandsTest {
         try (TestTrader trader = new TestTrader(
                 cluster, Keys.parse(local.ok("key trade 6 --serial 2").get(0)))) {
             assertThat(trader.buy(4, 1, 1)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+
+    @Test
+    void revokeTakesEveryKeyOfItsSubjectAndSaysWhich() {
+        Key printed = Keys.parse(local.ok("key trade 17 --serial 2").get(0));
+        Key fromElsewhere = cluster.key(new Identity(Scope.TRADE, "17", 7));
+        try (TestTrader trader = new TestTrader(cluster, fromElsewhere)) {
+            trader.buy(4, 1, 1);
+
+            assertThat(local.ok("revoke trade 17")).containsExactly("the key is revoked: serials 1, 2, 7");
+            assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
+        }
+        assertThatThrownBy(() -> Trader.connect(cluster.config().gatewayAddresses(), printed, new TraderListener() {}))
+                .hasMessageContaining("revoked_key");
+        local.run("revoke trade 17").failedWith(1, "nothing new was revoked");
+    }
+
+    @Test
+    void noReadKeyIsIssuedUnderTheNameOfALedgerOrOfOrderManagement() {
+        for (String name : List.of("ledger", "ledger-2", "oms-1")) {
+            local.run("key read " + name).failedWith(2, "the cluster's own");
         }
     }
 

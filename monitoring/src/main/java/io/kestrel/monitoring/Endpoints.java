@@ -1,6 +1,5 @@
 package io.kestrel.monitoring;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -10,7 +9,14 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.metrics.Readings;
-import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.prometheus.metrics.expositionformats.ExpositionFormatWriter;
+import io.prometheus.metrics.expositionformats.ExpositionFormats;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +38,7 @@ public final class Endpoints {
     private final Probes probes;
     private final @Nullable Keys keys;
     private final Function<Identity, String> vetting;
-    private @Nullable MetricsHandler metrics;
+    private @Nullable PrometheusRegistry registry;
 
     private Endpoints(NodeConfig node, Probes probes, @Nullable Keys keys, Function<Identity, String> vetting) {
         this.node = node;
@@ -64,24 +70,27 @@ public final class Endpoints {
                 + node.ports().http() + path;
     }
 
-    private void health(HttpExchange exchange) throws IOException {
-        boolean healthy = probes.read().isPresent();
-        WebServer.sendLine(exchange, healthy ? 200 : 503, healthy ? "healthy" : "stuck");
+    private FullHttpResponse health(HttpHeaders request) {
+        return probes.read().isPresent() ? Page.line(200, "healthy") : Page.line(503, "stuck");
     }
 
-    private void ready(HttpExchange exchange) throws IOException {
-        boolean ready = probes.read().filter(Readings::isReady).isPresent();
-        WebServer.sendLine(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
+    private FullHttpResponse ready(HttpHeaders request) {
+        return probes.read().filter(Readings::isReady).isPresent()
+                ? Page.line(200, "ready")
+                : Page.line(503, "not ready");
     }
 
-    private void metrics(HttpExchange exchange) throws IOException {
-        String objection = objection(exchange.getRequestHeaders().getFirst("Authorization"));
-        if (objection.isEmpty()) {
-            handler().handle(exchange);
-        } else {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            WebServer.sendLine(exchange, 401, objection);
+    private FullHttpResponse metrics(HttpHeaders request) throws IOException {
+        String objection = objection(request.get(HttpHeaderNames.AUTHORIZATION));
+        if (!objection.isEmpty()) {
+            FullHttpResponse refusal = Page.line(401, objection);
+            refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            return refusal;
         }
+        ExpositionFormatWriter format = ExpositionFormats.init().findWriter(request.get(HttpHeaderNames.ACCEPT));
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        format.write(body, scrape());
+        return Page.response(200, format.getContentType(), body.toByteArray());
     }
 
     private String objection(@Nullable String authorization) {
@@ -99,11 +108,12 @@ public final class Endpoints {
         }
     }
 
-    /** Made at the first scrape, so that a restart does not wait for the library to load. */
-    private synchronized MetricsHandler handler() {
-        if (metrics == null) {
-            metrics = new MetricsHandler(Exposition.registry(node, probes));
+    /** The registry is made at the first scrape, so that a restart does not wait for the library to load. */
+    private MetricSnapshots scrape() {
+        PrometheusRegistry made;
+        synchronized (this) {
+            made = registry = registry != null ? registry : Exposition.registry(node, probes);
         }
-        return metrics;
+        return made.scrape();
     }
 }

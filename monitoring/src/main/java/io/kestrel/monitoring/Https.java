@@ -3,26 +3,30 @@ package io.kestrel.monitoring;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Certificates;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import javax.net.ssl.SSLContext;
 
-/** A cluster's certificates in the form that the JDK's HTTP server and client take. */
+/** A cluster's certificates in the forms that the HTTP server and the JDK's client take. */
 public final class Https {
     private Https() {}
 
     public static SSLContext trusting(Certificates files) throws IOException {
-        return build(
-                SslContextBuilder.forClient().trustManager(files.authority().toFile()));
+        return ((JdkSslContext) build(SslContextBuilder.forClient()
+                        .trustManager(files.authority().toFile())))
+                .context();
     }
 
-    static SSLContext serving(Certificates files, NodeConfig node) throws IOException {
+    static SslContext serving(Certificates files, NodeConfig node) throws IOException {
         return build(SslContextBuilder.forServer(
-                files.certificateOf(node).toFile(), files.privateKeyOf(node).toFile()));
+                        files.certificateOf(node).toFile(),
+                        files.privateKeyOf(node).toFile())
+                .protocols("TLSv1.3"));
     }
 
-    private static SSLContext build(SslContextBuilder builder) throws IOException {
-        return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+    private static SslContext build(SslContextBuilder builder) throws IOException {
+        return builder.sslProvider(SslProvider.JDK).build();
     }
 }

@@ -1,120 +1,214 @@
 package io.kestrel.monitoring;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
-/** A few fixed pages that can only be read, on threads of their own. Without TLS it serves only loopback. */
+/**
+ * A few fixed pages that can only be read, on threads of their own, one request to a connection. Without TLS it serves only
+ * loopback. When it is full, the connection that has kept it waiting longest makes way, so idle ones shut nobody out.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
 public final class WebServer implements AutoCloseable {
+    static final int MAX_CONNECTIONS = 128;
+
     private static final Pattern LOOPBACK = Pattern.compile("(?i)(localhost|127(\\.[0-9]+){3}|\\[::1])(:[0-9]+)?");
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final long REQUEST_SECONDS = 5;
+    private static final long RESPONSE_SECONDS = 15;
 
-    static {
-        // The JDK's server takes its limits only from properties, and by default has none.
-        System.setProperty("jdk.httpserver.maxConnections", "64");
-        System.setProperty("sun.net.httpserver.maxReqTime", "5");
-        System.setProperty("sun.net.httpserver.maxRspTime", "15");
-        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-    }
+    private final Map<String, Page> pages;
+    private final @Nullable SslContext tls;
+    private final EventLoopGroup sockets;
+    private final Channel port;
 
-    private final HttpServer server;
-    private final Map<String, HttpHandler> pages;
+    /** At most one thread a connection, so a slow page delays no other. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(new DefaultThreadFactory("http-page", true));
 
-    /** At most one thread a connection, so a slow caller delays no other. */
-    private final ExecutorService threads = Executors.newCachedThreadPool(job -> {
-        Thread thread = new Thread(job, "http");
-        thread.setDaemon(true);
-        return thread;
-    });
+    /** The connections that wait for their callers, to ask or to read, oldest first. */
+    private final Set<Channel> awaited = new LinkedHashSet<>();
+
+    private int answering;
 
     /** Serves each page at exactly its path. Port 0 takes any free one. */
-    public WebServer(Address address, @Nullable SSLContext tls, Map<String, HttpHandler> pages) {
+    public WebServer(Address address, @Nullable SslContext tls, Map<String, Page> pages) {
         this.pages = pages;
+        this.tls = tls;
         InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
         if (tls == null && (local.isUnresolved() || !local.getAddress().isLoopbackAddress())) {
             throw new IllegalArgumentException("serving HTTP on " + address + " needs TLS");
         }
-        try {
-            server = tls == null ? HttpServer.create(local, 0) : encrypted(local, tls);
-        } catch (IOException e) {
-            throw new KestrelException("cannot listen on " + address + ": " + e.getMessage(), e);
+        sockets =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http", true), EpollIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(sockets)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        admit(channel);
+                    }
+                })
+                .bind(local)
+                .awaitUninterruptibly();
+        port = bound.channel();
+        if (!bound.isSuccess()) {
+            close();
+            throw new KestrelException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
         }
-        server.createContext("/", this::serve);
-        server.setExecutor(threads);
-        server.start();
     }
 
     public int port() {
-        return server.getAddress().getPort();
-    }
-
-    public static void sendLine(HttpExchange exchange, int status, String line) throws IOException {
-        send(exchange, status, "text/plain", (line + "\n").getBytes(StandardCharsets.UTF_8));
-    }
-
-    public static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
-        boolean head = exchange.getRequestMethod().equals("HEAD");
-        exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
-        exchange.sendResponseHeaders(status, head ? -1 : body.length);
-        if (!head) {
-            exchange.getResponseBody().write(body);
-        }
+        return ((InetSocketAddress) port.localAddress()).getPort();
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
         threads.shutdownNow();
     }
 
-    private void serve(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            exchange.getResponseHeaders().set("Cache-Control", "no-store");
-            exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-            exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-            String host = exchange.getRequestHeaders().getFirst("Host");
-            HttpHandler page = pages.get(exchange.getRequestURI().getRawPath());
-            if (!(server instanceof HttpsServer)
-                    && host != null
-                    && !LOOPBACK.matcher(host).matches()) {
-                // Any web site could otherwise point its own name here, and read through the operator's browser.
-                sendLine(exchange, 403, "use localhost or a loopback address as the host's name");
-            } else if (page == null) {
-                sendLine(exchange, 404, "no such page");
-            } else if (!exchange.getRequestMethod().matches("GET|HEAD")) {
-                exchange.getResponseHeaders().set("Allow", "GET, HEAD");
-                sendLine(exchange, 405, "this page can only be read");
-            } else {
-                page.handle(exchange);
-            }
+    private void admit(Channel channel) {
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
+                        new Exchange());
+        awaited.add(channel);
+        channel.closeFuture().addListener(closed -> awaited.remove(channel));
+        if (awaited.size() + answering > MAX_CONNECTIONS) {
+            Channel oldest = awaited.iterator().next();
+            awaited.remove(oldest);
+            drop(oldest);
         }
     }
 
-    private static HttpServer encrypted(InetSocketAddress local, SSLContext tls) throws IOException {
-        HttpsServer server = HttpsServer.create(local, 0);
-        server.setHttpsConfigurator(new HttpsConfigurator(tls) {
-            @Override
-            public void configure(HttpsParameters connection) {
-                SSLParameters parameters = tls.getDefaultSSLParameters();
-                parameters.setProtocols(new String[] {"TLSv1.3"});
-                connection.setSSLParameters(parameters);
+    /** Past the handlers, since TLS would first wait to say goodbye. */
+    private static void drop(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+
+    private FullHttpResponse answer(HttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            return Page.line(400, "this is not an HTTP request");
+        }
+        String host = request.headers().get(HttpHeaderNames.HOST);
+        Page page = pages.get(new QueryStringDecoder(request.uri()).rawPath());
+        if (tls == null && host != null && !LOOPBACK.matcher(host).matches()) {
+            // Any web site could otherwise point its own name here, and read through the operator's browser.
+            return Page.line(403, "use localhost or a loopback address as the host's name");
+        }
+        if (page == null) {
+            return Page.line(404, "no such page");
+        }
+        if (!request.method().name().matches("GET|HEAD")) {
+            FullHttpResponse refusal = Page.line(405, "this page can only be read");
+            refusal.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD");
+            return refusal;
+        }
+        try {
+            return page.get(request.headers());
+        } catch (IOException | RuntimeException e) {
+            return Page.line(500, "the page has failed: " + e);
+        }
+    }
+
+    /** One connection's request and response. */
+    private final class Exchange extends SimpleChannelInboundHandler<Object> {
+        private @Nullable Future<?> deadline;
+        private boolean asked;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            dropAfter(REQUEST_SECONDS, context.channel());
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            cancelDeadline();
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Object message) {
+            Channel channel = context.channel();
+            if (message instanceof HttpRequest request && !asked) {
+                asked = true;
+                channel.config().setAutoRead(false);
+                awaited.remove(channel);
+                answering++;
+                dropAfter(RESPONSE_SECONDS, channel);
+                threads.execute(() -> {
+                    FullHttpResponse response = answer(request);
+                    channel.eventLoop().execute(() -> send(channel, response));
+                });
             }
-        });
-        return server;
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            drop(context.channel());
+        }
+
+        private void send(Channel channel, FullHttpResponse response) {
+            answering--;
+            if (channel.isOpen()) {
+                awaited.add(channel);
+            }
+            response.headers()
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                    .set("x-content-type-options", "nosniff")
+                    .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+            channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+        }
+
+        private void dropAfter(long seconds, Channel channel) {
+            cancelDeadline();
+            deadline = channel.eventLoop().schedule(() -> drop(channel), seconds, TimeUnit.SECONDS);
+        }
+
+        private void cancelDeadline() {
+            if (deadline != null) {
+                deadline.cancel(false);
+            }
+        }
     }
 }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class WebServerTest {
     private static final String HOST = "127.0.0.1";
 
-    private final WebServer server = new WebServer(
-            new Address(HOST, 0), null, Map.of("/page", exchange -> WebServer.sendLine(exchange, 200, "hello")));
+    private final WebServer server =
+            new WebServer(new Address(HOST, 0), null, Map.of("/page", request -> Page.line(200, "hello")));
 
     @AfterEach
     void close() {
@@ -39,6 +41,23 @@ class WebServerTest {
             slow.getOutputStream().write("GET /pa".getBytes(StandardCharsets.US_ASCII));
             assertThat(ask("GET /page", HOST)).endsWith("hello\n");
             assertThat(slow.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void idleAndUnfinishedCallersMakeWayForOneWhoAsks() throws IOException {
+        List<Socket> idle = new ArrayList<>();
+        try {
+            for (int i = 0; i < 3 * WebServer.MAX_CONNECTIONS; i++) {
+                idle.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+                idle.get(i).getOutputStream().write("GET /pa".getBytes(StandardCharsets.US_ASCII), 0, i % 2 * 7);
+            }
+
+            assertThat(ask("GET /page", HOST)).endsWith("hello\n");
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
         }
     }
 

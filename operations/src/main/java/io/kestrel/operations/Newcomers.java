@@ -5,14 +5,12 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,9 +78,9 @@ final class Newcomers {
 
     /** A key that was revoked before a group came must not work there. */
     void copyRevocations() throws IOException {
-        List<Identity> revoked = revocationsOf(venue.groups().get(0));
+        List<Identity> revoked = venue.groups().get(0).revocations();
         for (OmsClient group : venue.groups()) {
-            Set<Identity> known = Set.copyOf(revocationsOf(group));
+            Set<Identity> known = Set.copyOf(group.revocations());
             revoked.stream()
                     .filter(key -> !known.contains(key))
                     .forEach(key -> group.change(new OmsChange.Revoke(key)));
@@ -92,16 +90,5 @@ final class Newcomers {
                 maintenance.revokeOnReplicas(key);
             }
         }
-    }
-
-    private static List<Identity> revocationsOf(OmsClient group) {
-        List<Identity> keys = new ArrayList<>();
-        for (boolean more = true; more; ) {
-            OmsReply.Revocations page =
-                    group.query(new OmsCall.GetRevocations(keys.size()), OmsReply.Revocations.class);
-            keys.addAll(page.keys());
-            more = page.more();
-        }
-        return keys;
     }
 }

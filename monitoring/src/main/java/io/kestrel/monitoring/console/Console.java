@@ -3,11 +3,11 @@ package io.kestrel.monitoring.console;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import io.kestrel.monitoring.Page;
 import io.kestrel.monitoring.WebServer;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -48,13 +48,13 @@ public final class Console implements AutoCloseable {
         this.cluster = cluster;
         // Such a cluster shows nothing without a key, so neither may the console to this machine's other users.
         this.root = cluster.config().usesTls() ? "/" + UUID.randomUUID() + "/" : "/";
-        Map<String, HttpHandler> pages = new HashMap<>(Map.of(root + "view.json", this::sendView));
+        Map<String, Page> pages = new HashMap<>(Map.of(root + "view.json", request -> view()));
         for (var file : TYPE_BY_FILE.entrySet()) {
             try (InputStream in = Console.class.getResourceAsStream(file.getKey())) {
                 byte[] body = requireNonNull(in, file.getKey()).readAllBytes();
                 pages.put(
                         root + file.getKey().replace("index.html", ""),
-                        exchange -> WebServer.send(exchange, 200, file.getValue(), body));
+                        request -> Page.text(200, file.getValue(), body));
             }
         }
         this.server = new WebServer(new Address(HOST, port), null, pages);
@@ -70,14 +70,10 @@ public final class Console implements AutoCloseable {
         watcher.shutdownNow();
     }
 
-    private void sendView(HttpExchange exchange) throws IOException {
+    private FullHttpResponse view() throws IOException {
         startWatching();
         byte[] latest = view;
-        if (latest == null) {
-            WebServer.sendLine(exchange, 503, trouble);
-        } else {
-            WebServer.send(exchange, 200, "application/json", latest);
-        }
+        return latest == null ? Page.line(503, trouble) : Page.text(200, "application/json", latest);
     }
 
     private synchronized void startWatching() throws IOException {

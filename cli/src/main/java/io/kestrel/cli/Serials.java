@@ -1,0 +1,72 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Which keys a subject has. Keys are derived rather than stored, so those other than the first are noted beside the
+ * cluster's secret when they are printed. The notes hold no secrets.
+ */
+final class Serials {
+    static final int FIRST = 1;
+
+    private Serials() {}
+
+    static void note(Cluster cluster, Identity key) throws IOException {
+        if (!printed(cluster, key).contains(key.serial())) {
+            Files.writeString(
+                    fileOf(cluster),
+                    prefixOf(key) + key.serial() + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND,
+                    StandardOpenOption.SYNC);
+        }
+    }
+
+    /** The first, those printed here, and the one that a trader last logged on with, wherever it was printed. */
+    static SortedSet<Integer> of(Cluster cluster, Identity subject) throws IOException {
+        SortedSet<Integer> serials = printed(cluster, subject);
+        if (subject.scope() == Scope.TRADE) {
+            int number = Integer.parseInt(subject.subject());
+            for (OmsClient group : cluster.venue().groups()) {
+                group.query(new OmsCall.GetAccounts(number - 1), OmsReply.Accounts.class).accounts().stream()
+                        .filter(account -> account.account() == number && account.keySerial() > 0)
+                        .forEach(account -> serials.add(account.keySerial()));
+            }
+        }
+        return serials;
+    }
+
+    private static SortedSet<Integer> printed(Cluster cluster, Identity subject) throws IOException {
+        SortedSet<Integer> serials = new TreeSet<>();
+        serials.add(FIRST);
+        String prefix = prefixOf(subject);
+        if (Files.exists(fileOf(cluster))) {
+            for (String line : Files.readAllLines(fileOf(cluster))) {
+                if (line.startsWith(prefix) && line.substring(prefix.length()).matches("[0-9]{1,9}")) {
+                    serials.add(Integer.parseInt(line.substring(prefix.length())));
+                }
+            }
+        }
+        return serials;
+    }
+
+    private static String prefixOf(Identity key) {
+        return key.scope().name().toLowerCase(Locale.ROOT) + ":" + key.subject() + ":";
+    }
+
+    private static Path fileOf(Cluster cluster) {
+        return cluster.file().resolveSibling("secrets").resolve("serials");
+    }
+}
