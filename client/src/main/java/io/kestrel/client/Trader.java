@@ -7,6 +7,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trader implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
+    private static final long HANDOVER_MS = 100;
 
     /**
      * How a request was answered.
@@ -54,9 +56,16 @@ public final class Trader implements AutoCloseable {
     private record Unsent(Request request, CompletableFuture<Answer> answer) {}
 
     private final EventLoop loop;
-    private final TraderSession session;
+
+    @SuppressWarnings("NullAway.Init") // Set on the loop, before the listener or the caller can use it.
+    private TraderSession session;
+
     private final Semaphore room;
     private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+
+    /** The caller of {@link #connect} has used the trader, or has had ample time to store it. */
+    private final CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+
     private final Set<Consumer<Throwable>> awaited = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
     private final Long2ObjectHashMap<CompletableFuture<Answer>> answers = new Long2ObjectHashMap<>();
@@ -68,13 +77,15 @@ public final class Trader implements AutoCloseable {
         loop = EventLoop.client(
                 "kestrel-trader", tls, cause -> end(new KestrelException("the trader has failed: " + cause, cause)));
         try {
-            session = loop.call(() -> {
+            loop.call(() -> {
                 TraderLoop sessions = new TraderLoop(loop);
                 loop.add(nowNs -> {
                     sendUnsent();
                     return sessions.poll(nowNs);
                 });
-                return sessions.open(gateways, key, options, new Relay(listener));
+                session = sessions.open(gateways, key, options, new Relay(listener));
+                listener.onOpen(this);
+                return session;
             });
         } catch (RuntimeException e) {
             loop.close();
@@ -91,13 +102,16 @@ public final class Trader implements AutoCloseable {
     public static Trader connect(
             List<Address> gateways, Key key, Tls tls, TraderOptions options, TraderListener listener) {
         Trader trader = new Trader(gateways, key, tls, options, listener);
-        if (!trader.loggedOn
+        boolean loggedOn = trader.loggedOn
                 .completeOnTimeout(false, CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join()) {
+                .join();
+        if (!loggedOn) {
             KestrelException cause = trader.ended;
             trader.close();
             throw cause != null ? cause : new KestrelException("cannot log on: " + trader.lastFailure);
         }
+        var unused = trader.handedOver.completeOnTimeout(
+                true, Math.min(HANDOVER_MS, options.heartbeatMs()), TimeUnit.MILLISECONDS);
         return trader;
     }
 
@@ -178,6 +192,15 @@ public final class Trader implements AutoCloseable {
                         : null);
     }
 
+    /** The symbols and decimals of the assets that balances count. */
+    public CompletableFuture<List<Asset>> assets() {
+        return pages(
+                new OmsCall.GetAssets(0),
+                OmsReply.Assets.class,
+                OmsReply.Assets::assets,
+                page -> page.more() ? new OmsCall.GetAssets(last(page.assets()).id() + 1) : null);
+    }
+
     /** How far the request of this number has come. */
     public CompletableFuture<OmsReply.OrderState> order(long request) {
         return query(new OmsCall.GetOrder(session.account(), request), OmsReply.OrderState.class);
@@ -185,12 +208,14 @@ public final class Trader implements AutoCloseable {
 
     /** Where a later run would resume. Inside {@link TraderListener#onReport} it includes that report. */
     public ReportCursor cursor() {
+        noteUse();
         return ended != null ? session.cursor() : loop.call(session::cursor);
     }
 
     /** Disconnects, and fails every future that is still waiting. Those requests may yet take effect. */
     @Override
     public void close() {
+        handedOver.complete(true);
         loop.close();
         end(new KestrelException("the trader is closed"));
     }
@@ -242,6 +267,7 @@ public final class Trader implements AutoCloseable {
 
     /** A future that fails if the trader ends first. */
     private <T> CompletableFuture<T> newFuture() {
+        noteUse();
         CompletableFuture<T> future = new CompletableFuture<>();
         Consumer<Throwable> abandon = future::completeExceptionally;
         awaited.add(abandon);
@@ -251,6 +277,12 @@ public final class Trader implements AutoCloseable {
             future.completeExceptionally(cause);
         }
         return future;
+    }
+
+    private void noteUse() {
+        if (!handedOver.isDone() && loggedOn.isDone()) {
+            handedOver.complete(true);
+        }
     }
 
     private synchronized void end(KestrelException cause) {
@@ -295,7 +327,10 @@ public final class Trader implements AutoCloseable {
         @Override
         public void onLoggedOn(TraderMessage.LoggedOn logon) {
             user.onLoggedOn(logon);
-            loggedOn.complete(true);
+            if (loggedOn.complete(true)) {
+                // Missed reports are right behind the logon, and the program does not yet have its trader.
+                handedOver.join();
+            }
         }
 
         @Override

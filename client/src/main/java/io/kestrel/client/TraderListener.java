@@ -6,6 +6,12 @@ import io.kestrel.protocol.TraderMessage;
 
 /** Hears what happens to an account, on the client's loop. A {@link Report} is valid only during the call. */
 public interface TraderListener {
+    /**
+     * Comes before any other call, and only from a {@link Trader}. A listener that uses its trader should take it from
+     * here: {@link Trader#connect} returns on another thread, when reports may already be arriving.
+     */
+    default void onOpen(Trader trader) {}
+
     /** After the first logon and each later one. Requests may be sent from the first on, connected or not. */
     default void onLoggedOn(TraderMessage.LoggedOn loggedOn) {}
 
