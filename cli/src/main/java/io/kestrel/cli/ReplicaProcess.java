@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs a member of order management, matching or the bus. */
 final class ReplicaProcess {
-    /** Less than a stopping node is given before it is killed. */
+    /** In case the loop or a disk is stuck. A stopping node is given longer before it is killed. */
     private static final int RETIRE_SECONDS = 3;
 
     private ReplicaProcess() {}

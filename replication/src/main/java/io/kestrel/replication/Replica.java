@@ -24,6 +24,8 @@ public final class Replica {
     /** The largest body of a command, which leaves room in a frame for the headers around it. */
     public static final int MAX_BODY_BYTES = Link.MAX_FRAME_BYTES / 2;
 
+    private static final long RETIRE_NS = 2_000_000_000;
+
     final Platform platform;
     final Settings settings;
     final long incarnation;
@@ -50,6 +52,7 @@ public final class Replica {
     private boolean forced;
     private boolean stopping;
     private boolean retiring;
+    private long retiredNs;
     private long answersFromIndex;
     private Pressure diskPressure = Pressure.NONE;
     private String waitingFor = "a leader";
@@ -231,15 +234,17 @@ public final class Replica {
         return ((Leader) role).reachOfHeirs();
     }
 
-    /** Gives up the lead for good. Call it until it returns true: then the process may end without being missed. */
+    /**
+     * Gives up the lead for good, or tries to for two seconds. Call it until it returns true: then the process may end.
+     */
     public boolean retire() {
-        boolean led = retiring || role instanceof Leader;
-        retiring = led;
-        if (role instanceof Leader leader) {
-            return !leader.succession.hasHeir() && !leader.succession.begin("").isEmpty();
+        if (!retiring) {
+            retiring = true;
+            retiredNs = platform.nanoTime() + (role instanceof Leader ? RETIRE_NS : 0);
         }
-        // Its heir may need its vote.
-        return !led || hasLeader();
+        // A former leader stays until there is another, who may need its vote.
+        return platform.nanoTime() - retiredNs >= 0
+                || (role instanceof Leader leader ? !leader.succession.seekHeir() : hasLeader());
     }
 
     /** Whether the log is keeping up, so that new input is welcome. */

@@ -39,8 +39,9 @@ final class Succession {
         return yielding;
     }
 
-    boolean hasHeir() {
-        return heir != null;
+    /** Returns whether a handover is under way. */
+    boolean seekHeir() {
+        return heir != null || begin("").isEmpty();
     }
 
     /** Returns why leadership cannot go to that member, or empty once the handover has begun. */

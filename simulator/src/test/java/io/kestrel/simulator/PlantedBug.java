@@ -69,9 +69,9 @@ enum PlantedBug {
             () -> new ReplayTest().outputDoesNotWaitForAFollowersReplay(false)),
     LOGGED_DIGESTS_IGNORED(
             "replication/Agreement",
-            "confirm(logged);",
+            "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",
-            () -> new ReplayTest().afterAPowerCutTheLogVouchesForTheOnlyMemberThatHasReplayedIt()),
+            () -> new ReplayTest().theLogContradictsAReplicaThatDivergesAsItReplays()),
     OUTSIDER_MOVES_THE_LEADER(
             "node/Detour",
             "caller.scope() == Scope.NODE",

@@ -43,6 +43,7 @@ class ReplayTest {
 
     @Test
     void aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays() {
+        scenario.waitSeconds(3); // The last trims are commands too.
         restartSlowly(false);
         leader.host().crash();
         DivergenceTest.inventMoney(current);
@@ -77,7 +78,7 @@ class ReplayTest {
     }
 
     @Test
-    void afterAPowerCutTheLogVouchesForTheOnlyMemberThatHasReplayedIt() {
+    void afterAPowerCutTheFirstMemberToHaveReplayedServes() {
         Silence silence = new Silence(scenario.exchange);
         scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
         List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
@@ -91,6 +92,26 @@ class ReplayTest {
         silence.requireShort("power returns");
         assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
         finish();
+    }
+
+    @Test
+    void theLogContradictsAReplicaThatDivergesAsItReplays() {
+        List<Replica> others = scenario.peersOf(current);
+        scenario.group("oms-1").hosts().forEach(host -> host.crash());
+        scenario.group("oms-1").hosts().forEach(host -> host.setStepNs(SLOW_STEP_NS));
+        current.host().setStepNs(SLOW_STEP_NS / 5);
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+        scenario.exchange.await(
+                current + " is far ahead", () -> scenario.statusOf(current).appliedIndex() > 3_000);
+
+        DivergenceTest.inventMoney(current);
+        current.host().setStepNs(0);
+        scenario.waitSeconds(1);
+
+        assertThat(others).allMatch(this::isReplaying);
+        assertThat(scenario.logOf(current))
+                .anyMatch(line -> line.startsWith("elected"))
+                .noneMatch(line -> line.startsWith("leading"));
     }
 
     @Test
