@@ -45,8 +45,4 @@ public record Placement(Map<String, String> buses, Map<String, String> ledgers) 
     public String busOf(String stream) {
         return buses.getOrDefault(stream.replaceFirst("^changes-(?=[0-9]+$)", "trades-"), FIRST_BUS);
     }
-
-    public boolean isPostedBy(String stream, String ledger) {
-        return ledgers.getOrDefault(stream, ledger).equals(ledger);
-    }
 }
