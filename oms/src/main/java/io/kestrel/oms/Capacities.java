@@ -5,6 +5,7 @@ import static io.kestrel.oms.RefusedException.refuseIf;
 import io.kestrel.protocol.Capacity;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
+import java.util.function.ToLongFunction;
 
 /**
  * How many rows each table may have. They follow from the memory that the log says the smallest member has, so every
@@ -16,10 +17,22 @@ final class Capacities {
      * What a table costs.
      *
      * @param rowBytes the most that a row takes, with all that it may come to need in other tables
-     * @param weight its part of the memory
+     * @param weight its percentage of the memory, while all tables are empty
      * @param maxRows what its arrays can address
      */
-    private record Size(int rowBytes, int weight, long maxRows) {}
+    private record Size(long rowBytes, boolean hasReserve, int weight, long maxRows) {
+        long bytesOf(long capacity) {
+            return capacity * bytesWithReserve();
+        }
+
+        long rowsIn(long bytes) {
+            return Math.min(maxRows, bytes / bytesWithReserve());
+        }
+
+        private long bytesWithReserve() {
+            return rowBytes + (hasReserve ? rowBytes / 4 : 0);
+        }
+    }
 
     private static final Capacity[] TABLES = Capacity.values();
 
@@ -37,27 +50,32 @@ final class Capacities {
     private final LongArray tables;
     private final LongArray members;
 
+    private final ToLongFunction<Capacity> taken;
+
     Capacities(Memory memory) {
+        this(memory, table -> 0);
+    }
+
+    /** {@code taken} gives the rows that a table has memory for already. Memory is never given back. */
+    Capacities(Memory memory, ToLongFunction<Capacity> taken) {
         tables = memory.array(TABLES.length * TABLE_WORDS);
         members = memory.array(3);
+        this.taken = taken;
     }
 
     private Size size(Capacity table) {
         return switch (table) {
             // The order 32, its totals and changes 32, a page 88 and the gap before it 48, the holding for its
             // proceeds 56, and its request and its cancel while they wait 48.
-            case OPEN_ORDERS -> new Size(withReserve(304), 50, 48_000_000);
-            case PENDING_AMENDS -> new Size(withReserve(56), 2, 16_000_000);
-            case ACCOUNTS -> new Size(1_224, 15, 8_000_000);
-            case HOLDINGS -> new Size(withReserve(56), 11, 160_000_000);
-            case WAITING_REQUESTS -> new Size(48 * (int) Math.max(1, members.get(MATCHING_GROUPS)), 4, 8_000_000);
-            case NOTE_BYTES -> new Size(1, 10, 4L << 30);
-            case RECORD_BYTES -> new Size(1, 8, 4L << 30);
+            case OPEN_ORDERS -> new Size(304, true, 50, 48_000_000);
+            case PENDING_AMENDS -> new Size(56, true, 2, 16_000_000);
+            case ACCOUNTS -> new Size(1_224, false, 15, 8_000_000);
+            case HOLDINGS -> new Size(56, true, 11, 160_000_000);
+            case WAITING_REQUESTS -> new Size(48 * Math.max(1, members.get(MATCHING_GROUPS)), false, 4, 8_000_000);
+            // Two, for the reserve and the links between chunks.
+            case NOTE_BYTES -> new Size(2, false, 10, 4L << 30);
+            case RECORD_BYTES -> new Size(1, false, 8, 4L << 30);
         };
-    }
-
-    private static int withReserve(int bytes) {
-        return bytes + bytes / 4;
     }
 
     void startRules2() {
@@ -109,34 +127,46 @@ final class Capacities {
     void set(Capacity table, long rows, boolean ignoreMemory) {
         Size size = size(table);
         refuseIf(rows < 0 || rows > size.maxRows, table.label() + " can be from 0 to " + size.maxRows);
-        long fitting = Math.min(matchingLimit(table), (spareBytes() + bytesSetFor(table)) / size.rowBytes);
+        long fitting = Math.min(matchingLimit(table), size.rowsIn(Math.max(0, freeBytes() + claim(table))));
         refuseIf(
-                !ignoreMemory && rows > Math.max(fitting, 0),
-                "the smallest member's memory fits " + Math.max(fitting, 0) + " " + table.label() + " at most");
+                !ignoreMemory && rows > fitting,
+                "the smallest member's memory fits " + fitting + " " + table.label() + " at most");
         put(table, OPERATORS_ROWS, rows);
         put(table, IGNORES_MEMORY, ignoreMemory && rows != 0 ? 1 : 0);
         divide();
     }
 
-    /** If the memory has shrunk below what operators have set, their tables shrink in proportion. */
+    /**
+     * Lets a table that has filled borrow from those that have not, while a quarter of the memory is free. Call it only for
+     * rows that operators cause, so that no trader can make one table grow at the cost of the others.
+     */
+    void lend() {
+        if (freeBytes() >= usableBytes() / 4) {
+            divide();
+        }
+    }
+
+    /** Each table gets its claim, and those that lend share what is free. If the claims do not fit, they shrink in proportion. */
     private void divide() {
         int weights = 0;
         for (Capacity table : TABLES) {
-            weights += setByOperator(table) == 0 ? size(table).weight : 0;
+            weights += setByOperator(table) == 0 && lends(table) ? size(table).weight : 0;
         }
-        long spare = spareBytes();
+        long free = freeBytes();
         for (Capacity table : TABLES) {
             Size size = size(table);
             long rows = setByOperator(table);
-            if (rows == 0) {
-                rows = Math.min(size.maxRows, spare / weights * size.weight / size.rowBytes);
-            } else if (spare < 0 && get(table, IGNORES_MEMORY) == 0) {
-                rows = (long) (rows * ((double) usableBytes() / (usableBytes() - spare)));
+            if (get(table, IGNORES_MEMORY) == 0) {
+                if (free < 0) {
+                    long fitting =
+                            size.rowsIn((long) (claim(table) * ((double) usableBytes() / (usableBytes() - free))));
+                    rows = rows == 0 ? fitting : Math.min(rows, fitting);
+                } else if (rows == 0) {
+                    rows = size.rowsIn(claim(table) + (lends(table) ? free / weights * size.weight : 0));
+                }
+                rows = Math.max(1, Math.min(rows, matchingLimit(table)));
             }
-            put(
-                    table,
-                    ROWS,
-                    get(table, IGNORES_MEMORY) != 0 ? rows : Math.max(1, Math.min(rows, matchingLimit(table))));
+            put(table, ROWS, rows);
         }
     }
 
@@ -149,16 +179,29 @@ final class Capacities {
         return (memoryBytes() == 0 ? Long.MAX_VALUE : memoryBytes()) / 17 * 8;
     }
 
-    private long spareBytes() {
-        long spare = usableBytes();
+    private long freeBytes() {
+        long free = usableBytes();
         for (Capacity table : TABLES) {
-            spare -= bytesSetFor(table);
+            free -= claim(table);
         }
-        return spare;
+        return free;
     }
 
-    private long bytesSetFor(Capacity table) {
-        return get(table, IGNORES_MEMORY) != 0 ? 0 : setByOperator(table) * size(table).rowBytes;
+    /** The bytes that a table has taken or been promised. */
+    private long claim(Capacity table) {
+        Size size = size(table);
+        if (get(table, IGNORES_MEMORY) != 0) {
+            return 0;
+        }
+        if (setByOperator(table) == 0 && !lends(table)) {
+            return usableBytes() / 100 * size.weight;
+        }
+        return Math.max(taken.applyAsLong(table) * size.rowBytes, size.bytesOf(setByOperator(table)));
+    }
+
+    /** The other tables cannot tell how much memory they have ever taken, so they keep their whole part. */
+    private static boolean lends(Capacity table) {
+        return table != Capacity.WAITING_REQUESTS && table != Capacity.NOTE_BYTES && table != Capacity.RECORD_BYTES;
     }
 
     private long get(Capacity table, int word) {

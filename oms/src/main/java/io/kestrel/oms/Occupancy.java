@@ -1,14 +1,38 @@
 package io.kestrel.oms;
 
-import static io.kestrel.oms.RefusedException.refuseIf;
-
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange.Movement;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.Pool;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How full the tables are, and whether an operator's change fits in them. */
 record Occupancy(OmsState state) {
+    OmsReply.Capacities describe(long recordBytes) {
+        Capacities capacities = state.capacities;
+        return new OmsReply.Capacities(
+                Stream.of(Capacity.values())
+                        .map(table -> new OmsReply.TableUse(
+                                table,
+                                table == Capacity.RECORD_BYTES ? recordBytes : used(table),
+                                capacities.of(table),
+                                capacities.setByOperator(table) != 0))
+                        .toList(),
+                new OmsCall.SetMemory(
+                        capacities.memoryBytes(), capacities.matchingOrders(), capacities.matchingGroups()));
+    }
+
+    /** A line for each table that is over four fifths full. */
+    static List<String> warnings(OmsReply.Capacities capacities) {
+        return capacities.tables().stream()
+                .filter(use -> use.capacity() > 0 && use.used() * 5 > use.capacity() * 4)
+                .map(use -> use.table().label() + " has " + use.used() + " of its capacity of " + use.capacity()
+                        + "; see kestrel capacity")
+                .toList();
+    }
+
     void requireRoomFor(List<Movement> movements) {
         record Holding(int account, int asset) {}
         Accounts accounts = state.accounts;
@@ -32,13 +56,33 @@ record Occupancy(OmsState state) {
     }
 
     private void require(Capacity table, long rows) {
-        long capacity = state.capacities.of(table);
-        refuseIf(
-                rows > 0 && state.venue.hasRules2() && used(table) + rows > capacity,
-                "this group's capacity is " + capacity + " " + table.label() + ", and it has " + used(table));
+        if (!makeRoom(table, rows)) {
+            throw new RefusedException("this group's capacity is " + state.capacities.of(table) + " " + table.label()
+                    + ", and it has " + used(table));
+        }
     }
 
-    long used(Capacity table) {
+    /** Returns whether a table has room for more rows, if need be by borrowing. */
+    boolean makeRoom(Capacity table, long rows) {
+        if (rows == 0 || !state.venue.hasRules2()) {
+            return true;
+        }
+        if (used(table) + rows > state.capacities.of(table)) {
+            state.capacities.lend();
+        }
+        return used(table) + rows <= state.capacities.of(table);
+    }
+
+    /** The rows that a table has memory for already. */
+    long taken(Capacity table) {
+        return switch (table) {
+            case OPEN_ORDERS -> state.orders.limit() - 1;
+            case PENDING_AMENDS -> state.amends.peak();
+            default -> used(table);
+        };
+    }
+
+    private long used(Capacity table) {
         return switch (table) {
             case OPEN_ORDERS -> state.orders.count();
             case PENDING_AMENDS -> state.amends.count();

@@ -26,6 +26,7 @@ final class Queries {
     private final OmsState state;
     private final Receipts receipts;
     private final Reporter reporter;
+    private final Treasury treasury;
     private final TotalsScan totals;
 
     Queries(int group, OmsState state, Receipts receipts, Reporter reporter, Treasury treasury) {
@@ -33,6 +34,7 @@ final class Queries {
         this.state = state;
         this.receipts = receipts;
         this.reporter = reporter;
+        this.treasury = treasury;
         totals = new TotalsScan(state, treasury);
     }
 
@@ -59,6 +61,8 @@ final class Queries {
                             state.notebooks.page(get.account(), get.afterKey()),
                             state.notebooks.writersLastRequest(get.account()))
                     : unknown(get.account());
+        } else if (query instanceof OmsCall.GetCapacities) {
+            return new Occupancy(state).describe(treasury.recordBytes());
         } else if (query instanceof OmsCall.GetAccounts get) {
             return accounts(get.afterAccount());
         } else if (query instanceof OmsCall.GetRevocations get) {

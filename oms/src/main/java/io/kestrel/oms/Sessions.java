@@ -100,9 +100,7 @@ final class Sessions {
     }
 
     private boolean hasRoomFor(int slot) {
-        if (slot == Pool.NONE
-                && state.venue.hasRules2()
-                && accounts.lastSlot() >= state.capacities.of(Capacity.ACCOUNTS)) {
+        if (slot == Pool.NONE && !new Occupancy(state).makeRoom(Capacity.ACCOUNTS, 1)) {
             return false;
         }
         return accounts.getInt(slot, Accounts.WINDOW) != Pool.NONE || !windows.isFull();

@@ -6,6 +6,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
@@ -35,10 +37,13 @@ class FuzzTest {
         0, 1, 2, 3, -1, 1L << 31, (1L << 31) - 1, 1L << 62, Long.MAX_VALUE, Long.MIN_VALUE
     };
 
+    private static final List<Action> ACTIONS = List.of(Action.values());
+    private static final List<Capacity> TABLES = List.of(Capacity.values());
+
     @Property(tries = 30, seed = "2", shrinking = ShrinkingMode.OFF)
-    void damagedBatchesLoseNothing(@ForAll long seed) {
+    void damagedBatchesLoseNothing(@ForAll long seed, @ForAll boolean secondRules) {
         SplittableRandom random = new SplittableRandom(seed);
-        Exchange exchange = fundedExchange();
+        Exchange exchange = fundedExchange(secondRules);
         TestOms oms = exchange.groupOf(1);
         for (int round = 0; round < 300; round++) {
             Writer valid = new Writer();
@@ -50,6 +55,8 @@ class FuzzTest {
             for (int at = 1; at <= 8; at++) {
                 Request request = Requests.buy(account, login.lastRequest + at, edge(random), edge(random));
                 request.buy = random.nextBoolean();
+                request.action = random.nextBoolean() ? Action.NEW : ACTIONS.get(random.nextInt(ACTIONS.size()));
+                request.target = request.number - random.nextInt(4);
                 Submission.request(valid, Math.max(1, login.session), request);
             }
             Submission.disconnect(valid, account, round + 1L);
@@ -63,9 +70,9 @@ class FuzzTest {
     }
 
     @Property(tries = 10, seed = "3", shrinking = ShrinkingMode.OFF)
-    void whateverIsVettedCanBeApplied(@ForAll long seed) {
+    void whateverIsVettedCanBeApplied(@ForAll long seed, @ForAll boolean secondRules) {
         SplittableRandom random = new SplittableRandom(seed);
-        TestOms oms = fundedExchange().groupOf(1);
+        TestOms oms = fundedExchange(secondRules).groupOf(1);
         oms.submit(batch -> Submission.login(batch, 1, 1, 1, 1, 0));
         int applied = 0;
         for (int round = 0; round < 3_000; round++) {
@@ -105,10 +112,13 @@ class FuzzTest {
                 new OmsChange.StopAccount(a, random.nextBoolean(), true),
                 new OmsChange.SetLimits(a, b, (int) c),
                 new OmsChange.Revoke(new Identity(Scope.TRADE, Long.toString(c), b)),
+                new OmsChange.SetCapacity(TABLES.get(random.nextInt(TABLES.size())), c, random.nextBoolean()),
                 new OmsChange.SetRules(a));
         Stream<OmsCall> others = Stream.of(
                 new OmsCall.SetPressure(a, Pressure.FULL),
                 new OmsCall.Tick(),
+                new OmsCall.SetMemory(c, edge(random), a),
+                new OmsCall.GetCapacities(),
                 new OmsCall.StoreNotes(a, c, List.of(new Note(c, new UnsafeBuffer(new byte[random.nextInt(100)])))),
                 new OmsCall.GetNotes(a, c),
                 new OmsCall.GetVenue(),
@@ -138,7 +148,7 @@ class FuzzTest {
         return EDGES[random.nextInt(random.nextBoolean() ? 4 : EDGES.length)];
     }
 
-    private static Exchange fundedExchange() {
+    private static Exchange fundedExchange(boolean secondRules) {
         Exchange exchange = new Exchange(1, 1, 2);
         long half = Long.MAX_VALUE / 2;
         exchange.groupOf(1)
@@ -149,7 +159,7 @@ class FuzzTest {
                                 new Movement(1, 1, half),
                                 new Movement(2, 0, half),
                                 new Movement(2, 1, half + 1))));
-        return exchange;
+        return secondRules ? exchange.startRules2() : exchange;
     }
 
     private static void assertFundsAddUp(TestOms oms) {

@@ -13,6 +13,8 @@ import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.protocol.TradingState;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -21,33 +23,92 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** One order-management group in the plainest form: maps, unbounded numbers, and nothing forgotten. */
 final class OmsModel {
     private static final BigInteger MAX_LONG = BigInteger.valueOf(Long.MAX_VALUE);
 
+    /** What an instrument's fills move. */
+    record Market(int base, int quote, long baseUnits, long quoteUnits) {}
+
+    private record Version(long price, long total) {}
+
     /** A request that used up a number, and the order that it entered. */
-    private static final class Entry {
+    private final class Entry {
         final Request request;
+        /** The order's reduces and amends that have had no result, oldest first. */
+        final Deque<Request> changes = new ArrayDeque<>();
 
         Outcome outcome = Outcome.ACCEPTED;
+        int unacknowledged;
         int group;
         long sequence;
+        long price;
         long open;
         long filled;
         BigInteger improvement = BigInteger.ZERO;
 
         Entry(Request request) {
             this.request = request;
+            price = request.price;
+        }
+
+        Market market() {
+            return markets.get(request.instrument - 1);
         }
 
         int asset() {
-            return request.buy ? 0 : request.instrument;
+            return request.buy ? market().quote : market().base;
         }
 
+        /** As it is now, and after each change. */
+        List<Version> versions() {
+            List<Version> versions = new ArrayList<>(List.of(new Version(price, filled + open)));
+            for (Request change : changes) {
+                Version last = versions.get(versions.size() - 1);
+                versions.add(
+                        change.action == Action.AMEND
+                                ? new Version(change.price, change.quantity)
+                                : new Version(last.price, Math.max(0, last.total - change.quantity)));
+            }
+            return versions;
+        }
+
+        Version lastVersion() {
+            return versions().get(changes.size());
+        }
+
+        /** Each unsettled lot at the highest price of any version that could fill it. */
         BigInteger frozen() {
-            return BigInteger.valueOf(open).multiply(BigInteger.valueOf(request.buy ? request.price : 1));
+            List<Version> versions = versions();
+            BigInteger sum = BigInteger.ZERO;
+            long lot = filled;
+            for (long total :
+                    versions.stream().mapToLong(Version::total).sorted().toArray()) {
+                if (open > 0 && total > lot) {
+                    long highest = versions.stream()
+                            .filter(version -> version.total >= total)
+                            .mapToLong(Version::price)
+                            .max()
+                            .orElseThrow();
+                    sum = sum.add(
+                            request.buy
+                                    ? product(total - lot, highest, market().quoteUnits)
+                                    : product(total - lot, 1, market().baseUnits));
+                    lot = total;
+                }
+            }
+            return sum;
+        }
+
+        /** Whatever has once not fitted in 64 bits is unknown from then on. */
+        void improve(BigInteger by) {
+            boolean fits = !improvement.equals(MAX_LONG)
+                    && by.bitLength() < Long.SIZE
+                    && improvement.add(by).bitLength() < Long.SIZE;
+            improvement = fits ? improvement.add(by) : MAX_LONG;
         }
     }
 
@@ -60,7 +121,10 @@ final class OmsModel {
         long sessions;
         long token;
         boolean live;
-        int options;
+        /** The orders through this request are cancelled when the session ends. */
+        long guardedThrough;
+
+        long cancelledThrough;
         boolean stopped;
     }
 
@@ -68,14 +132,19 @@ final class OmsModel {
 
     final Map<Integer, TradingState> states = new HashMap<>();
     final List<String> trades = new ArrayList<>();
+    /** How often an order was amended with fills behind it and another change ahead. */
+    int amendedAfterFills;
+
     private final Exchange exchange;
+    private final List<Market> markets;
     private final int group;
     private final Map<Integer, Account> accounts = new TreeMap<>();
     private final Map<Integer, Deque<Entry>> waiting = new HashMap<>();
     private final Map<Place, Entry> sequenced = new HashMap<>();
     private final List<Report> reports = new ArrayList<>();
 
-    OmsModel(Exchange exchange, int group) {
+    OmsModel(Exchange exchange, int group, List<Market> markets) {
+        this.markets = markets;
         this.exchange = exchange;
         this.group = group;
     }
@@ -101,7 +170,7 @@ final class OmsModel {
 
     /** Returns whether the funds could be moved. */
     boolean move(int id, int asset, long amount) {
-        if (amount < 0 && (account(id).stopped || available(id, asset) < -amount)) {
+        if (amount < 0 && (account(id).stopped || available(id, asset).longValueExact() < -amount)) {
             return false;
         }
         account(id).owned.merge(asset, amount, Math::addExact);
@@ -111,18 +180,25 @@ final class OmsModel {
     void stop(int id, boolean stopped, boolean cancelOrders) {
         account(id).stopped = stopped;
         if (cancelOrders) {
-            openOrders(id).stream()
-                    .map(OmsReply.Order::instrument)
-                    .distinct()
-                    .forEach(instrument -> send(new Entry(Requests.of(id, 0, Action.CANCEL_ALL, instrument, 0))));
+            cancelEverywhere(new Entry(Requests.of(id, 0, Action.CANCEL_ALL, 0, 0)), 0);
         }
+    }
+
+    private void cancelEverywhere(Entry entry, long afterRequest) {
+        openOrders(entry.request.account).stream()
+                .filter(order -> order.request() > afterRequest)
+                .map(OmsReply.Order::instrument)
+                .distinct()
+                .forEach(instrument -> send(entry, exchange.matchingGroupOf(instrument)));
     }
 
     /** Logs in with a token above all earlier ones of the same client, and returns it. */
     long login(int id, int options) {
         Account account = account(id);
         account.live = true;
-        account.options = options;
+        account.guardedThrough = (options & Submission.CANCEL_ON_DISCONNECT) != 0
+                ? Long.MAX_VALUE
+                : Math.min(account.guardedThrough, lastRequest(id));
         Report report = report(Kind.LOGGED_IN, id, 0);
         report.session = ++account.sessions;
         report.lastRequest = lastRequest(id);
@@ -132,8 +208,19 @@ final class OmsModel {
 
     long disconnect(int id) {
         Account account = account(id);
-        stop(id, account.stopped, account.live && (account.options & Submission.CANCEL_ON_DISCONNECT) != 0);
+        List<OmsReply.Order> orders = openOrders(id);
+        List<OmsReply.Order> guarded = orders.stream()
+                .filter(order -> account.live && order.request() <= account.guardedThrough)
+                .toList();
+        if (guarded.size() == orders.size()) {
+            stop(id, account.stopped, true);
+        } else {
+            guarded.forEach(order -> send(
+                    new Entry(Requests.of(id, 0, Action.CANCEL, order.instrument(), order.request())),
+                    exchange.matchingGroupOf(order.instrument())));
+        }
         account.live = false;
+        account.guardedThrough = 0;
         return account.token;
     }
 
@@ -164,92 +251,160 @@ final class OmsModel {
         entry.open = request.entersOrder() ? request.quantity : 0;
         entry.outcome = judge(account, entry);
         account.entries.add(entry);
-        if (entry.outcome == Outcome.ACCEPTED) {
-            send(entry);
-        } else {
+        if (entry.outcome != Outcome.ACCEPTED) {
             entry.open = 0;
-            answer(Kind.REFUSED, entry);
+            answer(Kind.REFUSED, entry).timeMs = exchange.groupOf(request.account).timeMs;
+        } else if (request.instrument == 0) {
+            cancelEverywhere(entry, account.cancelledThrough);
+            account.cancelledThrough = request.number;
+            if (entry.unacknowledged == 0) {
+                send(entry, 1);
+            }
+        } else {
+            send(entry, exchange.matchingGroupOf(request.instrument));
+            if (request.action == Action.REDUCE || request.action == Action.AMEND) {
+                targetOf(request).ifPresent(order -> order.changes.add(request));
+            }
         }
+    }
+
+    /** The order that a request names, unless that is sure to have closed by the time it arrives. */
+    private Optional<Entry> targetOf(Request request) {
+        return account(request.account).entries.stream()
+                .filter(order -> order.request.number == request.target
+                        && order.request.instrument == request.instrument
+                        && order.open > 0
+                        && order.lastVersion().total > order.filled)
+                .findFirst();
     }
 
     private Outcome judge(Account account, Entry entry) {
         Request request = entry.request;
         List<TradingState> applying = List.of(
                 states.getOrDefault(0, TradingState.OPEN), states.getOrDefault(request.instrument, TradingState.OPEN));
-        if (request.instrument < 1 || request.instrument > Exchange.INSTRUMENTS) {
+        if (request.instrument < (request.action == Action.CANCEL_ALL ? 0 : 1) || request.instrument > markets.size()) {
             return Outcome.UNKNOWN_INSTRUMENT;
-        } else if (request.entersOrder() && request.price < 1) {
+        } else if (request.hasPrice() && request.price < 1) {
             return Outcome.INVALID_PRICE;
-        } else if ((request.entersOrder() || request.action == Action.REDUCE) && request.quantity < 1) {
+        } else if ((request.hasPrice() || request.action == Action.REDUCE) && request.quantity < 1) {
             return Outcome.INVALID_QUANTITY;
         } else if (applying.contains(TradingState.HALTED)) {
             return Outcome.HALTED;
-        } else if (!request.entersOrder()) {
+        } else if (!request.hasPrice()) {
+            return Outcome.ACCEPTED;
+        }
+        boolean amends = request.action == Action.AMEND;
+        Optional<Entry> target = amends ? targetOf(request) : Optional.empty();
+        if (amends && request.tif != TimeInForce.GTC && request.tif != TimeInForce.POST) {
+            return Outcome.INVALID_TIF;
+        } else if (target.map(Entry::lastVersion)
+                .filter(last -> last.price == request.price && last.total >= request.quantity)
+                .isPresent()) {
             return Outcome.ACCEPTED;
         } else if (applying.contains(TradingState.CANCEL_ONLY)) {
             return Outcome.CANCEL_ONLY;
         } else if (account.stopped) {
             return Outcome.ACCOUNT_STOPPED;
         }
-        boolean funded = entry.frozen().compareTo(BigInteger.valueOf(available(request.account, entry.asset()))) <= 0;
+        boolean funded = amends
+                ? target.map(order -> canAmend(order, request)).orElse(true)
+                : entry.frozen().compareTo(available(request.account, entry.asset())) <= 0;
         return funded ? Outcome.ACCEPTED : Outcome.INSUFFICIENT_FUNDS;
     }
 
-    private void send(Entry entry) {
-        waiting.computeIfAbsent(exchange.matchingGroupOf(entry.request.instrument), unused -> new ArrayDeque<>())
-                .add(entry);
+    private boolean canAmend(Entry order, Request amend) {
+        order.changes.addLast(amend);
+        boolean funded = available(amend.account, order.asset()).signum() >= 0;
+        order.changes.removeLast();
+        return funded;
+    }
+
+    private void send(Entry entry, int matchingGroup) {
+        entry.unacknowledged++;
+        waiting.computeIfAbsent(matchingGroup, unused -> new ArrayDeque<>()).add(entry);
     }
 
     void onReceipt(int matchingGroup, Receipt receipt) {
         for (int at = 0; receipt.omsGroup() == group && at < receipt.count(); at++) {
             Entry entry = requireNonNull(waiting.get(matchingGroup)).remove();
-            entry.group = matchingGroup;
-            entry.sequence = receipt.firstSequence() + at;
-            sequenced.put(new Place(matchingGroup, entry.sequence), entry);
-            if (entry.request.number != 0) {
-                answer(Kind.ACCEPTED, entry);
+            sequenced.put(new Place(matchingGroup, receipt.firstSequence() + at), entry);
+            if (--entry.unacknowledged == 0 && entry.request.number != 0) {
+                entry.group = matchingGroup;
+                entry.sequence = receipt.firstSequence() + at;
+                answer(Kind.ACCEPTED, entry).timeMs = receipt.timeMs();
             }
         }
     }
 
     void onResult(int matchingGroup, long id, Result result) {
         if (result.kind == Result.Kind.FILL) {
+            TradeId tradeId = new TradeId(1, matchingGroup, id);
             if (owns(result.account)) {
-                fill(entry(result.account, result.request), result, false);
-                int buyer = result.takerBuys ? result.account : result.makerAccount;
-                int seller = result.takerBuys ? result.makerAccount : result.account;
-                trades.add(List.of(matchingGroup, id, result.instrument, buyer, seller, result.price, result.quantity)
+                fill(entry(result.account, result.request), result, tradeId, false);
+                List<Number> taker = List.of(result.account, result.request);
+                List<Number> maker = List.of(result.makerAccount, result.makerRequest);
+                trades.add(List.of(
+                                tradeId,
+                                result.timeMs,
+                                result.instrument,
+                                result.takerBuys ? taker : maker,
+                                result.takerBuys ? maker : taker,
+                                result.takerBuys,
+                                result.price,
+                                result.quantity)
                         .toString());
             }
             if (owns(result.makerAccount)) {
-                fill(entry(result.makerAccount, result.makerRequest), result, true);
+                fill(entry(result.makerAccount, result.makerRequest), result, tradeId, true);
             }
-        } else if (owns(result.account)) {
+        } else if (owns(result.account) && result.request != 0) {
             Entry order = entry(result.account, result.request);
-            Entry cause = requireNonNull(sequenced.get(new Place(matchingGroup, result.sequence)));
+            Request cause = requireNonNull(sequenced.get(new Place(matchingGroup, result.sequence))).request;
             Report report;
             if (result.kind == Result.Kind.MISSED) {
                 order.open = 0;
                 report = report(Kind.MISSED, result.account, result.request);
                 report.instrument = result.instrument;
             } else {
-                report = execute(Kind.valueOf(result.kind.name()), order, result.quantity);
-                report.cause = cause.request.number;
+                if (result.kind != Result.Kind.CANCELLED) {
+                    assertThat(order.changes.remove()).isSameAs(cause);
+                }
+                report = result.kind == Result.Kind.AMENDED
+                        ? amend(order, cause)
+                        : execute(Kind.valueOf(result.kind.name()), order, result.quantity);
+                report.cause = cause.number;
             }
+            report.timeMs = result.timeMs;
         }
     }
 
-    private void fill(Entry order, Result fill, boolean maker) {
+    /** Takes nothing from the result, so that it checks what matching has made of the total before. */
+    private Report amend(Entry order, Request amend) {
+        long before = order.open;
+        order.open = amend.quantity - order.filled;
+        order.improve(product(amend.price - order.price, order.filled, order.request.buy ? 1 : -1));
+        order.price = amend.price;
+        Report report = execute(Kind.AMENDED, order, 0);
+        report.quantity = Math.max(0, before - order.open);
+        amendedAfterFills += order.filled > 0 && !order.changes.isEmpty() ? 1 : 0;
+        return report;
+    }
+
+    private void fill(Entry order, Result fill, TradeId id, boolean maker) {
         long lots = order.request.buy ? fill.quantity : -fill.quantity;
+        Market market = order.market();
         Map<Integer, Long> owned = account(order.request.account).owned;
-        owned.merge(fill.instrument, lots, Math::addExact);
-        owned.merge(0, Math.multiplyExact(-lots, fill.price), Math::addExact);
+        owned.merge(market.base, product(lots, 1, market.baseUnits).longValueExact(), Math::addExact);
+        owned.merge(market.quote, product(-lots, fill.price, market.quoteUnits).longValueExact(), Math::addExact);
         order.filled += fill.quantity;
-        order.improvement =
-                order.improvement.add(BigInteger.valueOf(Math.multiplyExact(order.request.price - fill.price, lots)));
+        order.improve(product(order.price - fill.price, lots, 1));
         Report report = execute(Kind.FILL, order, fill.quantity);
         report.price = fill.price;
         report.maker = maker;
+        report.timeMs = fill.timeMs;
+        report.generation = id.generation();
+        report.group = id.matchingGroup();
+        report.resultId = id.resultId();
     }
 
     private Report execute(Kind kind, Entry order, long lots) {
@@ -258,18 +413,24 @@ final class OmsModel {
         Report report = report(kind, order.request.account, order.request.number);
         report.instrument = order.request.instrument;
         report.buy = order.request.buy;
-        report.orderPrice = order.request.price;
+        report.orderPrice = order.price;
         report.quantity = lots;
         report.open = order.open;
         report.filled = order.filled;
-        report.improvement = order.improvement.min(MAX_LONG).longValue();
+        report.improvement = order.improvement.longValueExact();
         return report;
+    }
+
+    private static BigInteger product(long lots, long price, long units) {
+        return BigInteger.valueOf(lots).multiply(BigInteger.valueOf(price)).multiply(BigInteger.valueOf(units));
     }
 
     List<Balance> balances() {
         List<Balance> balances = new ArrayList<>();
-        accounts.forEach((id, account) -> account.owned.forEach((asset, owned) ->
-                balances.add(new Balance(id, asset, available(id, asset), owned - available(id, asset)))));
+        accounts.forEach((id, account) -> account.owned.forEach((asset, owned) -> {
+            long available = available(id, asset).longValueExact();
+            balances.add(new Balance(id, asset, available, owned - available));
+        }));
         return balances;
     }
 
@@ -280,20 +441,18 @@ final class OmsModel {
                         entry.request.number,
                         entry.request.instrument,
                         entry.request.buy,
-                        entry.request.price,
+                        entry.price,
                         entry.open,
                         entry.filled,
-                        entry.improvement.min(MAX_LONG).longValue()))
+                        entry.improvement.longValueExact()))
                 .toList();
     }
 
-    private long available(int id, int asset) {
-        long available = account(id).owned.getOrDefault(asset, 0L);
-        for (Entry entry : account(id).entries) {
-            available -=
-                    entry.open > 0 && entry.asset() == asset ? entry.frozen().longValueExact() : 0;
-        }
-        return available;
+    private BigInteger available(int id, int asset) {
+        return account(id).entries.stream()
+                .filter(entry -> entry.open > 0 && entry.asset() == asset)
+                .map(Entry::frozen)
+                .reduce(BigInteger.valueOf(account(id).owned.getOrDefault(asset, 0L)), BigInteger::subtract);
     }
 
     private void misnumbered(Request request, Outcome error) {
@@ -302,11 +461,12 @@ final class OmsModel {
         report.lastRequest = lastRequest(request.account);
     }
 
-    private void answer(Kind kind, Entry entry) {
+    private Report answer(Kind kind, Entry entry) {
         Report report = report(kind, entry.request.account, entry.request.number);
         report.outcome = entry.outcome;
         report.group = entry.group;
         report.sequence = entry.sequence;
+        return report;
     }
 
     private Report report(Kind kind, int account, long request) {

@@ -2,8 +2,11 @@ package io.kestrel.oms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.oms.OmsModel.Market;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -29,11 +32,22 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.statistics.Statistics;
 
 /** Random trading, with every link lagging by itself and snapshots in mid-traffic, compared with {@link OmsModel}. */
 class OmsModelTest {
     private static final int ACCOUNTS = 6;
     private static final int STEPS = 2_500;
+
+    private static final List<Asset> ASSETS =
+            List.of(new Asset(0, "USD", "0.01"), new Asset(1, "BTC", "0.001"), new Asset(2, "ETH", "0.0001"));
+
+    /** A tick and a lot for each of {@link #MARKETS}. */
+    private static final String[][] STEPS_OF_MARKETS = {{"1", "0.01"}, {"50", "0.001"}, {"1", "0.002"}, {"0.01", "0.03"}
+    };
+
+    private static final List<Market> MARKETS =
+            List.of(new Market(1, 0, 10, 1), new Market(2, 0, 10, 5), new Market(2, 1, 20, 2), new Market(0, 2, 3, 3));
 
     @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
     void agreesWithThePlainModel(
@@ -41,14 +55,18 @@ class OmsModelTest {
             @ForAll @IntRange(min = 1, max = 3) int omsGroups,
             @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
             @ForAll boolean hugePrices) {
-        Run run = new Run(new SplittableRandom(seed), omsGroups, matchingGroups, hugePrices ? 1L << 48 : 1);
+        Run run = new Run(new SplittableRandom(seed), omsGroups, matchingGroups, hugePrices ? 1L << 45 : 1);
         for (int step = 0; step < STEPS; step++) {
             run.step();
         }
         run.finish();
 
         assertThat(run.restores).isPositive();
-        assertThat(run.kinds).containsAll(EnumSet.range(Report.Kind.ACCEPTED, Report.Kind.LOGGED_IN));
+        assertThat(run.kinds)
+                .containsAll(EnumSet.range(Report.Kind.ACCEPTED, Report.Kind.LOGGED_IN))
+                .contains(Report.Kind.AMENDED);
+        Statistics.collect(run.models.stream().anyMatch(model -> model.amendedAfterFills > 0));
+        Statistics.coverage(cases -> cases.check(true).percentage(percent -> percent > 50));
     }
 
     private static final class Run {
@@ -65,20 +83,35 @@ class OmsModelTest {
             this.random = random;
             this.matchingGroups = matchingGroups;
             this.tick = tick;
-            exchange = new Exchange(omsGroups, matchingGroups, ACCOUNTS);
-            exchange.groups.forEach(oms -> models.add(new OmsModel(exchange, oms.group)));
+            exchange = new Exchange(omsGroups, matchingGroups, ACCOUNTS, List.of()).startRules2();
+            for (TestOms oms : exchange.groups) {
+                ASSETS.forEach(asset -> oms.apply(new OmsChange.AddAsset(asset, false)));
+                oms.apply(new OmsChange.ListInstruments(IntStream.rangeClosed(1, MARKETS.size())
+                        .mapToObj(this::instrument)
+                        .toList()));
+                models.add(new OmsModel(exchange, oms.group, MARKETS));
+            }
             for (int account = 1; account <= ACCOUNTS; account++) {
                 login(account);
-                for (int asset = 0; asset <= Exchange.INSTRUMENTS; asset++) {
-                    move(account, asset, asset == 0 ? 3_000 * tick : 60);
+                for (int asset = 0; asset < ASSETS.size(); asset++) {
+                    move(account, asset, 6_000 * tick);
                 }
             }
+        }
+
+        private Instrument instrument(int id) {
+            Market market = MARKETS.get(id - 1);
+            String[] steps = STEPS_OF_MARKETS[id - 1];
+            return new Instrument(
+                    id, "I" + id, steps[0], steps[1], exchange.matchingGroupOf(id), market.base(), market.quote());
         }
 
         void step() {
             int account = random.nextInt(ACCOUNTS) + 1;
             TestOms oms = exchange.groupOf(account);
             int matchingGroup = random.nextInt(matchingGroups) + 1;
+            oms.timeMs += 1_000;
+            oms.submit(batch -> Submission.lease(batch, 7));
             int choice = random.nextInt(100);
             if (choice < 15) {
                 oms.submit(batch -> IntStream.range(0, random.nextInt(random.nextInt(10) == 0 ? 200 : 8))
@@ -110,7 +143,7 @@ class OmsModelTest {
                         login(account);
                     }
                 }
-                case 2 -> move(account, random.nextInt(Exchange.INSTRUMENTS + 1), random.nextLong(-50, 50));
+                case 2 -> move(account, random.nextInt(ASSETS.size()), random.nextLong(-50, 50));
                 case 3 -> {
                     int instrument = random.nextInt(Exchange.INSTRUMENTS + 1);
                     TradingState state = random.nextInt(3) == 0 ? any(TradingState.values()) : TradingState.OPEN;
@@ -155,15 +188,18 @@ class OmsModelTest {
         }
 
         private Request newRequest(OmsModel model, int account, long number) {
-            Action action = random.nextInt(3) == 0
-                    ? any(EnumSet.range(Action.NEW, Action.CANCEL_ALL).toArray(Action[]::new))
-                    : Action.NEW;
+            Action action =
+                    random.nextInt(3) == 0 ? any(Action.values()) : random.nextInt(3) == 0 ? Action.AMEND : Action.NEW;
             Request request = Requests.of(
                     account,
                     number,
                     action,
                     (int) rarely(Exchange.INSTRUMENTS + 1, random.nextInt(Exchange.INSTRUMENTS) + 1),
                     0);
+            if (action == Action.CANCEL_ALL && random.nextInt(3) == 0) {
+                request.instrument = 0;
+            }
+            long price = random.nextLong(10, 20) * tick;
             if (request.hasTarget()) {
                 List<OmsReply.Order> open = model.openOrders(account);
                 request.target = number - random.nextInt(10);
@@ -171,14 +207,15 @@ class OmsModelTest {
                     OmsReply.Order target = open.get(random.nextInt(open.size()));
                     request.target = target.request();
                     request.instrument = target.instrument();
+                    price = random.nextInt(3) == 0 ? target.price() : price;
                 }
             }
-            if (request.entersOrder()) {
-                request.buy = random.nextBoolean();
+            if (request.hasPrice()) {
+                request.buy = request.entersOrder() && random.nextBoolean();
                 request.tif = random.nextBoolean() ? TimeInForce.GTC : any(TimeInForce.values());
-                request.price = rarely(random.nextBoolean() ? random.nextLong() : 0, random.nextLong(10, 20) * tick);
+                request.price = rarely(random.nextBoolean() ? random.nextLong() : 0, price);
             }
-            if (request.entersOrder() || action == Action.REDUCE) {
+            if (request.hasPrice() || action == Action.REDUCE) {
                 request.quantity = rarely(random.nextLong(), random.nextLong(1, 12));
             }
             return request;
@@ -230,11 +267,12 @@ class OmsModelTest {
                 compareState(oms);
                 assertThat(oms.trades().stream()
                                 .map(t -> List.of(
-                                                t.matchingGroup,
-                                                t.resultId,
+                                                t.id(),
+                                                t.timeMs,
                                                 t.instrument,
-                                                t.buyer,
-                                                t.seller,
+                                                List.of(t.buyer, t.buyerRequest),
+                                                List.of(t.seller, t.sellerRequest),
+                                                t.takerBuys,
                                                 t.price,
                                                 t.quantity)
                                         .toString()))

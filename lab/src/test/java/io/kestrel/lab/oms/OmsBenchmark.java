@@ -21,6 +21,7 @@ import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
@@ -51,6 +52,7 @@ final class OmsBenchmark {
     private static final int MILLION = 1_000_000;
     private static final int WARM_UP_MILLIONS = 4;
     private static final int USUAL_BATCH = 300;
+    private static final long TIME_MS = 1_800_000_000_000L;
 
     /** How many requests are on their way to matching and back, and as many again to the bus: 3 ms of peak load. */
     private static final int IN_FLIGHT = 10_000;
@@ -100,6 +102,8 @@ final class OmsBenchmark {
 
     /** Each instrument has a twin for the orders that only rest, so that the tape gives the same results with them. */
     private void setUp() {
+        oms.startRules(Rules.BASELINE, TIME_MS);
+        matcher.startRules(Rules.BASELINE, TIME_MS);
         change(new OmsChange.SetSupplyCap(Long.MAX_VALUE));
         change(new OmsChange.AddAccounts(new AccountRange(1, ACCOUNTS, 1)));
         change(new OmsChange.ListInstruments(IntStream.rangeClosed(1, 2 * INSTRUMENTS)
@@ -152,7 +156,7 @@ final class OmsBenchmark {
                 request.write(orders.begin());
                 orders.end();
             }
-            matcher.onBlock("orders-1-1", drain(orders), 0);
+            matcher.onBlock("orders-1-1", drain(orders), TIME_MS);
             while (matcher.isPaused()) {
                 matcher.resume();
             }
@@ -196,9 +200,9 @@ final class OmsBenchmark {
             if (image != null) {
                 image.writeTo(chunk.clear());
             }
-            oms.onSubmit(round.batch, 0);
+            oms.onSubmit(round.batch, TIME_MS);
             long submittedNs = System.nanoTime();
-            oms.onBlock("receipts-1-1", round.receipts, 0);
+            oms.onBlock("receipts-1-1", round.receipts, TIME_MS);
             long answeredNs = System.nanoTime();
             if (round.results.lastPickedId() != 0 && oms.onExcerpt("results-1", round.results) != null) {
                 throw new IllegalStateException("results were refused");

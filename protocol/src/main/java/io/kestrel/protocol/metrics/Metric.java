@@ -40,6 +40,8 @@ public enum Metric {
     STREAM_STALE_REFUSALS(Type.COUNTER, "stream", "Fences and appends that the group has refused by term"),
 
     OPEN_ORDERS(Type.GAUGE, "", "Open orders of the group's accounts"),
+    TABLE_USED(Type.GAUGE, "table", "Rows in use in a table of order management"),
+    TABLE_CAPACITY(Type.GAUGE, "table", "The rows that the table may have; small holders may take a quarter more"),
     VENUE_PRESSURE(Type.GAUGE, "matching_group", "The pressure in force, from 0 to 2; group 0 is every instrument"),
     STRAY_RESULTS(Type.COUNTER, "", "Results and receipts that contradict the group's orders"),
     SKIPPED_ITEMS(Type.COUNTER, "", "Malformed items in gateways' batches"),

@@ -1,0 +1,134 @@
+package io.kestrel.oms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsReply.Balance;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report.Kind;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TradingState;
+import org.junit.jupiter.api.Test;
+
+class AmendTest {
+    private final Exchange exchange = new Exchange(1, 1, 2);
+    private final TestOms oms = exchange.groupOf(1);
+    private final TradingDesk maker = new TradingDesk(oms, 1).deposit(0, 1_000).logIn(0);
+    private final TradingDesk taker = new TradingDesk(oms, 2).deposit(1, 100).logIn(0);
+
+    @Test
+    void aMakerWithAThousandRequotesSixHundred() {
+        exchange.startRules2();
+        long order = maker.buy(1, 60, 10);
+        maker.amend(order, 61, 10);
+        maker.amend(order, 59, 10);
+        assertThat(maker.balance(0).frozen()).isEqualTo(610);
+        exchange.drain();
+
+        assertThat(maker.refusals()).isEmpty();
+        assertThat(maker.balance(0)).isEqualTo(new Balance(1, 0, 410, 590));
+    }
+
+    @Test
+    void fillsOnTheirWayArePaidForAtTheOldPriceAndCountTowardsTheNewTotal() {
+        exchange.startRules2();
+        long order = maker.buy(1, 100, 10);
+        taker.sell(1, 100, 6);
+        maker.amend(order, 50, 20);
+        assertThat(maker.refusals()).containsExactly(Outcome.INSUFFICIENT_FUNDS);
+        maker.deposit(0, 500);
+        long amend = maker.amend(order, 50, 20);
+        assertThat(maker.balance(0).frozen()).isEqualTo(1_500);
+        exchange.drain();
+
+        assertThat(maker.balance(0)).isEqualTo(new Balance(1, 0, 200, 700));
+        assertThat(maker.reports(Kind.AMENDED)).singleElement().satisfies(report -> {
+            assertThat(report.cause).isEqualTo(amend);
+            assertThat(report.open).isEqualTo(14);
+            assertThat(report.orderPrice - report.improvement / report.filled).isEqualTo(100);
+        });
+    }
+
+    @Test
+    void aTradersOwnTotalBeforeIsIgnored() {
+        exchange.startRules2();
+        long order = maker.buy(1, 10, 10);
+        taker.sell(1, 10, 6);
+        Request amend = maker.change(Action.AMEND, order, 10, 10);
+        amend.totalBefore = 4;
+        maker.send(amend);
+        exchange.drain();
+
+        assertThat(oms.openOrders(1, 0)).containsExactly(new OmsReply.Order(order, 1, true, 10, 4, 6, 0));
+    }
+
+    @Test
+    void whileOnlyCancelsAreAllowedAnAmendMayOnlyLowerTheTotal() {
+        exchange.startRules2();
+        long order = maker.buy(1, 10, 10);
+        oms.apply(new OmsChange.SetTrading(1, TradingState.CANCEL_ONLY));
+        maker.amend(order, 10, 8);
+        maker.amend(order, 10, 9);
+        maker.amend(order, 9, 7);
+        exchange.drain();
+
+        assertThat(maker.refusals()).containsExactly(Outcome.CANCEL_ONLY, Outcome.CANCEL_ONLY);
+        assertThat(maker.balance(0).frozen()).isEqualTo(80);
+    }
+
+    @Test
+    void anAmendThatCannotBeCountedOrKeptIsRefused() {
+        exchange.startRules2();
+        long order = maker.buy(1, 10, 10);
+        maker.amend(order, 1L << 32, 1L << 32);
+        Request immediate = maker.change(Action.AMEND, order, 10, 10);
+        immediate.tif = TimeInForce.IOC;
+        maker.send(immediate);
+        maker.send(Amends.MAX_FOR_ORDER + 1, () -> maker.change(Action.AMEND, order, 11, 10));
+
+        assertThat(maker.refusals())
+                .containsExactly(Outcome.INSUFFICIENT_FUNDS, Outcome.INVALID_TIF, Outcome.RATE_LIMITED);
+        assertThat(maker.balance(0).frozen()).isEqualTo(110);
+    }
+
+    @Test
+    void aReduceFromBeforeTheUpgradeIsCountedOnceItsResultHasCome() {
+        long order = maker.buy(1, 10, 10);
+        maker.reduce(order, 3);
+        exchange.startRules2();
+        maker.reduce(order, 1);
+        exchange.drain();
+        maker.amend(order, 11, 8);
+        exchange.drain();
+
+        assertThat(oms.openOrders(1, 0)).containsExactly(new OmsReply.Order(order, 1, true, 11, 8, 0, 0));
+    }
+
+    @Test
+    void anAmendedOrCancelledThatContradictsTheOrderIsCounted() {
+        exchange.startRules2();
+        long order = maker.buy(1, 10, 10);
+        exchange.drain();
+        maker.amend(order, 11, 10);
+        Result result = new Result();
+        result.sequence = result.request = result.account = result.instrument = 1;
+        TestStream results = new TestStream();
+        result.kind = Result.Kind.AMENDED;
+        result.price = 11;
+        result.open = 11;
+        result.write(results.begin());
+        results.end();
+        result.kind = Result.Kind.CANCELLED;
+        result.quantity = 9;
+        result.write(results.begin());
+        results.end();
+
+        oms.offer("results-1", results.all());
+
+        assertThat(oms.venue().strayResults()).isEqualTo(2);
+    }
+}

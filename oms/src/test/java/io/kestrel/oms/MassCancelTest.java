@@ -1,0 +1,88 @@
+package io.kestrel.oms;
+
+import static io.kestrel.protocol.Submission.CANCEL_ON_DISCONNECT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report.Kind;
+import io.kestrel.protocol.TradingState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Cancels of all of an account's orders: by its own request, and when it is left without a session. */
+class MassCancelTest {
+    private final Exchange exchange = new Exchange(1, 2, 1).startRules2();
+    private final TestOms oms = exchange.groupOf(1);
+    private final TradingDesk trader = new TradingDesk(oms, 1).deposit(0, 1_000_000);
+
+    @Test
+    void instrumentZeroIsAcceptedOnceEveryMatchingGroupHasIt() {
+        trader.logIn(0);
+        List.of(1, 2, 3).forEach(instrument -> trader.buy(instrument, 1, 1));
+        exchange.drain();
+        oms.reports();
+        oms.apply(new OmsChange.SetTrading(3, TradingState.HALTED));
+        long request = trader.cancelAll(0);
+        long later = trader.buy(1, 1, 1);
+
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+        assertThat(trader.reports(Kind.ACCEPTED)).map(report -> report.request).containsExactly(later);
+        exchange.drain();
+
+        assertThat(trader.reports(Kind.ACCEPTED, Kind.CANCELLED))
+                .map(report -> report.kind == Kind.ACCEPTED ? report.request : -report.cause)
+                .containsExactlyInAnyOrder(request, -request, -request, -request);
+        assertThat(trader.openOrders()).containsExactly(later);
+    }
+
+    @Test
+    void repeatingItSendsOneRequestEachTimeAndIsAnswered() {
+        trader.logIn(0);
+        trader.send(6_000, () -> trader.order(1, true, 1, 1));
+        trader.cancelAll(0);
+        long sent = oms.venue().awaitingReceipt();
+        trader.cancelAll(0);
+        assertThat(oms.venue().awaitingReceipt()).isEqualTo(sent + 1);
+        exchange.drain();
+
+        assertThat(trader.reports(Kind.ACCEPTED)).hasSize(6_002);
+        assertThat(trader.openOrders()).isEmpty();
+    }
+
+    @Test
+    void aHaltedVenueRefusesIt() {
+        oms.apply(new OmsChange.SetTrading(0, TradingState.HALTED));
+        trader.logIn(0).cancelAll(0);
+        assertThat(trader.refusals()).containsExactly(Outcome.HALTED);
+    }
+
+    @Test
+    void aLogonThatOnlyLooksLeavesCancelOnDisconnectArmed() {
+        long order = trader.logIn(CANCEL_ON_DISCONNECT).buy(1, 1, 1);
+        trader.logIn(0).logIn(0);
+        exchange.drain();
+        assertThat(trader.openOrders()).containsExactly(order);
+
+        trader.disconnect();
+        exchange.drain();
+        assertThat(trader.openOrders()).isEmpty();
+    }
+
+    @Test
+    void theLaterSessionsOwnOrdersStayAndACancelThatMissesIsNotReported() {
+        trader.logIn(CANCEL_ON_DISCONNECT).buy(1, 1, 1);
+        long cancelled = trader.buy(1, 1, 1);
+        long own = trader.logIn(0).buy(1, 1, 1);
+        trader.cancel(cancelled);
+        trader.disconnect();
+        exchange.drain();
+
+        assertThat(trader.openOrders()).containsExactly(own);
+        assertThat(trader.reports(Kind.MISSED)).isEmpty();
+        trader.logIn(0).disconnect();
+        exchange.drain();
+        assertThat(trader.openOrders()).containsExactly(own);
+    }
+}

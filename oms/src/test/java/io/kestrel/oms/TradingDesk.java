@@ -1,0 +1,121 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply.Balance;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One account's trader for tests. It numbers its requests, and each method that sends one returns the number. */
+final class TradingDesk {
+    private final TestOms oms;
+    private final int account;
+    private long session;
+    private long lastRequest;
+    private int transfers;
+
+    TradingDesk(TestOms oms, int account) {
+        this.oms = oms;
+        this.account = account;
+    }
+
+    TradingDesk deposit(int asset, long amount) {
+        oms.apply(new OmsChange.Transfer(
+                account + "-" + transfers++, List.of(new OmsChange.Movement(account, asset, amount))));
+        return this;
+    }
+
+    TradingDesk logIn(int options) {
+        long token = ++session;
+        oms.submit(batch -> Submission.login(batch, account, token, 1, 1, options));
+        return this;
+    }
+
+    void disconnect() {
+        oms.submit(batch -> Submission.disconnect(batch, account, session));
+    }
+
+    long buy(int instrument, long price, long quantity) {
+        return send(order(instrument, true, price, quantity));
+    }
+
+    long sell(int instrument, long price, long quantity) {
+        return send(order(instrument, false, price, quantity));
+    }
+
+    /** Of an order on instrument 1, like {@link #reduce} and {@link #cancel}. */
+    long amend(long target, long price, long total) {
+        return send(change(Action.AMEND, target, price, total));
+    }
+
+    long reduce(long target, long lots) {
+        return send(change(Action.REDUCE, target, 0, lots));
+    }
+
+    long cancel(long target) {
+        return send(change(Action.CANCEL, target, 0, 0));
+    }
+
+    long cancelAll(int instrument) {
+        return send(Requests.of(account, 0, Action.CANCEL_ALL, instrument, 0));
+    }
+
+    Request order(int instrument, boolean buy, long price, long quantity) {
+        Request request = Requests.sell(account, 0, price, quantity);
+        request.instrument = instrument;
+        request.buy = buy;
+        return request;
+    }
+
+    Request change(Action action, long target, long price, long quantity) {
+        Request request = Requests.of(account, 0, action, 1, target);
+        request.price = price;
+        request.quantity = quantity;
+        return request;
+    }
+
+    long send(Request request) {
+        return send(1, () -> request);
+    }
+
+    /** Sends one batch, and returns its last number. */
+    long send(int count, Supplier<Request> requests) {
+        oms.submit(batch -> {
+            for (int sent = 0; sent < count; sent++) {
+                Request request = requests.get();
+                request.number = ++lastRequest;
+                Submission.request(batch, session, request);
+            }
+        });
+        return lastRequest;
+    }
+
+    /** This account's among the group's reports since they were last read, which drops the others'. */
+    List<Report> reports(Report.Kind... kinds) {
+        return oms.reports().stream()
+                .filter(report -> report.account == account && List.of(kinds).contains(report.kind))
+                .toList();
+    }
+
+    List<Outcome> refusals() {
+        return reports(Report.Kind.REFUSED).stream()
+                .map(report -> report.outcome)
+                .toList();
+    }
+
+    List<Long> openOrders() {
+        return oms.openOrders(account, 0).stream().map(order -> order.request()).toList();
+    }
+
+    Balance balance(int asset) {
+        return oms.balances(OmsCall.GetBalances.of(account)).stream()
+                .filter(balance -> balance.asset() == asset)
+                .findFirst()
+                .orElseThrow();
+    }
+}
