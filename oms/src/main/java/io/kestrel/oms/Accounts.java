@@ -46,7 +46,7 @@ final class Accounts {
     static final int ORDER_LIMIT = 6;
     static final int RATE_SECOND = 7;
     static final int RATE_COUNT = 8;
-    private static final int LAST_SURE_REPORT = 9;
+    static final int LAST_SURE_REPORT = 9;
     private static final int DETAIL_FIELDS = 10;
 
     // Fields for extra and setExtra, which only the second rules use.

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
@@ -63,7 +64,11 @@ final class Sessions {
         if (!isLive(slot, login.token)) {
             start(slot, login);
         }
-        accounts.settleDoubt(slot, login.lastReport);
+        // A trader on WebSocket holds a folded number.
+        long heldReport = state.venue.hasRules2()
+                ? FoldedNumbers.unfold(login.lastReport, accounts.detail(slot, Accounts.LAST_SURE_REPORT))
+                : login.lastReport;
+        accounts.settleDoubt(slot, heldReport);
         reporter.loggedIn(slot);
     }
 
