@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.Tuning;
 import io.kestrel.platform.DutyCycle;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -47,7 +48,7 @@ final class ReplicaWatch {
                 .onReceive(
                         (link, frame) -> heardBy(link.local()).put(link.remote().name(), world.nowNs()));
         wiretap.listen((link, message) -> {
-            if (message instanceof NodeMessage.Append) {
+            if (message instanceof NodeMessage.Append && link.identity().scope() == Scope.NODE) {
                 requireQuorum(requireNonNull(replicas.get(link.local())));
             }
         });
