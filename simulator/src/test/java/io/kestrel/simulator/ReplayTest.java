@@ -43,8 +43,12 @@ class ReplayTest {
 
     @Test
     void aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays() {
-        scenario.waitSeconds(3); // The last trims are commands too.
         restartSlowly(false);
+        // Leases and trims are commands too. A check follows each within 100 ms.
+        for (long lastIndex = 0; lastIndex < scenario.statusOf(leader).lastIndex(); ) {
+            lastIndex = scenario.statusOf(leader).lastIndex();
+            scenario.world.runFor(110 * World.MILLIS);
+        }
         leader.host().crash();
         DivergenceTest.inventMoney(current);
 
