@@ -8,6 +8,7 @@
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-operations</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-ledger</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-simulator</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId><version>4.1.0</version></dependency>
   </dependencies>

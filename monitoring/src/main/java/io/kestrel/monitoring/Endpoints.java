@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +35,16 @@ public final class Endpoints {
 
     private static final String BEARER = "Bearer ";
     private static final Set<Scope> READERS = Set.of(Scope.METRICS, Scope.READ, Scope.ADMIN);
+    private static final Identity ANYONE = new Identity(Scope.METRICS, "", 0);
+
+    /** Scrapes hold connections, which {@code /health} needs too. */
+    private static final int SCRAPES_A_KEY = 8;
 
     private final NodeConfig node;
     private final Probes probes;
     private final @Nullable Keys keys;
     private final Function<Identity, String> vetting;
+    private final Map<Identity, Semaphore> scrapes = new ConcurrentHashMap<>();
     private @Nullable PrometheusRegistry registry;
 
     private Endpoints(NodeConfig node, Probes probes, @Nullable Keys keys, Function<Identity, String> vetting) {
@@ -81,31 +88,42 @@ public final class Endpoints {
     }
 
     private FullHttpResponse metrics(HttpHeaders request) throws IOException {
-        String objection = objection(request.get(HttpHeaderNames.AUTHORIZATION));
-        if (!objection.isEmpty()) {
-            FullHttpResponse refusal = Page.line(401, objection);
-            refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            return refusal;
+        Identity caller = ANYONE;
+        if (keys != null) {
+            try {
+                caller = admit(keys, request.get(HttpHeaderNames.AUTHORIZATION));
+            } catch (MalformedException e) {
+                FullHttpResponse refusal = Page.line(401, String.valueOf(e.getMessage()));
+                refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+                return refusal;
+            }
         }
-        ExpositionFormatWriter format = ExpositionFormats.init().findWriter(request.get(HttpHeaderNames.ACCEPT));
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        format.write(body, scrape());
-        return Page.response(200, format.getContentType(), body.toByteArray());
-    }
-
-    private String objection(@Nullable String authorization) {
-        if (keys == null) {
-            return "";
-        }
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            return "send a metrics key as a bearer token";
+        Semaphore share = scrapes.computeIfAbsent(caller, key -> new Semaphore(SCRAPES_A_KEY));
+        if (!share.tryAcquire()) {
+            return Page.line(429, "a key may have " + SCRAPES_A_KEY + " scrapes at once");
         }
         try {
-            Identity caller = keys.verify(authorization.substring(BEARER.length()));
-            return READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
-        } catch (MalformedException e) {
-            return String.valueOf(e.getMessage());
+            ExpositionFormatWriter format = ExpositionFormats.init().findWriter(request.get(HttpHeaderNames.ACCEPT));
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            format.write(body, scrape());
+            return Page.response(200, format.getContentType(), body.toByteArray());
+        } finally {
+            share.release();
         }
+    }
+
+    /** Whose key the bearer token is, or a {@link MalformedException} that says why it is refused. */
+    private Identity admit(Keys issuer, @Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new MalformedException("send a metrics key as a bearer token");
+        }
+        Identity caller = issuer.verify(authorization.substring(BEARER.length()));
+        String objection =
+                READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
+        if (!objection.isEmpty()) {
+            throw new MalformedException(objection);
+        }
+        return caller;
     }
 
     /** The registry is made at the first scrape, so that a restart does not wait for the library to load. */

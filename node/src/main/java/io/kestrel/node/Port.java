@@ -71,8 +71,8 @@ final class Port implements Link.Listener {
 
     @Override
     public void onOpen(Link link) {
-        if (link.identity().scope() == Scope.TRADE) {
-            link.fail(new MalformedException("a TRADE key may not talk to a replica; connect to a gateway"));
+        if (link.identity().scope() == Scope.TRADE || link.identity().scope() == Scope.METRICS) {
+            link.fail(new MalformedException("a " + link.identity().scope() + " key may not talk to a replica"));
         } else {
             sessions.put(link, new Session(link, out, shares));
         }

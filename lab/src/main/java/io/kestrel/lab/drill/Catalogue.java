@@ -79,6 +79,11 @@ public final class Catalogue {
                     "Requests fall due over ten times faster than they can be served.",
                     WHOLE,
                     target -> new Flood()),
+            plain(
+                    "greedy",
+                    "One key takes all that it can, and the others' p99 is compared.",
+                    Bystander.TARGETS,
+                    Bystander::new),
             plain("choke", "The link to matching carries a tenth of the load for 30 s.", WHOLE, target -> new Choke()),
             plain(
                     "budget",

@@ -30,6 +30,9 @@ final class Plan {
     /** Whether replicas are reached through a {@link Relay}. */
     boolean relayed;
 
+    /** More flags for the nodes' JVMs. */
+    List<String> nodeFlags = List.of();
+
     Set<Outcome> refusals = Set.of();
     UnaryOperator<Tape> editTape = UnaryOperator.identity();
 

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A drill's hands: it starts, kills and freezes nodes, and owns the relay and the volumes that they run on. */
@@ -36,7 +37,8 @@ final class Rig implements Closeable {
     private @Nullable Scene scene;
 
     Rig(Cluster cluster, Plan plan, Evidence evidence) throws IOException {
-        this.nodeFlags = plan.settings.nodeFlags();
+        this.nodeFlags = Stream.concat(plan.nodeFlags.stream(), plan.settings.nodeFlags().stream())
+                .toList();
         this.cluster = cluster;
         this.look = new Lookout(cluster);
         this.evidence = evidence;

@@ -134,8 +134,12 @@ final class TradingFloor {
 
     /** Connects to the watched gateway without a client. */
     Raw connect(Key key) {
+        return connect(key, WATCHED);
+    }
+
+    Raw connect(Key key, Address gateway) {
         Raw raw = new Raw();
-        requireNonNull(platform).network().connect(WATCHED, key, raw);
+        requireNonNull(platform).network().connect(gateway, key, raw);
         await("the link is open", () -> raw.link != null);
         return raw;
     }

@@ -1,0 +1,162 @@
+package io.kestrel.simulator.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.bus.BusMachine;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeMessage.Refusal;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.simulator.world.World;
+import io.kestrel.stream.Applied;
+import io.kestrel.stream.Buffers;
+import io.kestrel.stream.Host;
+import io.kestrel.stream.LogCommand;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The capacities and shares of the bus's tables, on one replica that is given a log. */
+class BusSharesTest {
+    private static final Epoch EPOCH = new Epoch("simulated", 1, 1);
+    private static final Block BLOCK = Block.of(Position.START, 1, new UnsafeBuffer(new byte[] {1, 7}));
+
+    private final World world = new World(1);
+    private final List<Applied> applied = new ArrayList<>();
+    private Host host = newHost();
+
+    @Test
+    void aBusThatWasFilledUnderTheFirstRulesCanBeUsedAgain() {
+        fence("kept", "");
+        apply(new LogCommand.Append("kept", EPOCH, BLOCK));
+        fence("results-1", "");
+        for (int i = 0; i < 45_000; i++) {
+            fence("fenced-" + i, "");
+        }
+        for (int i = 0; i < 1_024; i++) {
+            register("awaited-" + i, "greedy");
+        }
+        assertThat(register("results-2", "oms-1")).contains("at most 1024 streams");
+
+        apply(new LogCommand.StartRules(2));
+
+        assertThat(host.inputs()).extracting(NodeStatus.Input::name).containsExactly("kept", "results-1");
+        assertThat(register("results-2", "oms-1")).isEmpty();
+        assertThat(register("news", "risk")).isEmpty();
+        assertThat(fence("news", "desk")).isNull();
+        assertThat(fence("kept", "desk")).isNull();
+        assertThat(fence("kept", "other-desk")).isNull();
+    }
+
+    @Test
+    void aKeyMakesOnlyItsShareOfStreamsAlsoAfterASnapshot() throws IOException {
+        apply(new LogCommand.StartRules(2));
+        for (int i = 0; i < 100; i++) {
+            assertThat(fence("fenced-" + i, "greedy") == null).isEqualTo(i < 16);
+            assertThat(register("awaited-" + i, "greedy").isEmpty()).isEqualTo(i < 16);
+            apply(new LogCommand.Append("unfenced-" + i, EPOCH, BLOCK));
+            apply(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Retire("retired-" + i, "greedy"))));
+        }
+        long digest = host.digest();
+        restore();
+
+        assertThat(host.digest()).isEqualTo(digest);
+        assertThat(host.inputs()).hasSize(16);
+        assertThat(fence("another", "greedy")).isEqualTo(Refusal.NOT_WANTED);
+        assertThat(register("another", "greedy")).contains("at most 16");
+        assertThat(fence("fenced-0", "desk")).isEqualTo(Refusal.NOT_WANTED);
+        assertThat(fence("awaited-0", "desk")).isNull();
+        assertThat(register("another", "greedy")).isEmpty();
+    }
+
+    @Test
+    void aLedgerFindsRoomOnAStreamThatOthersHaveFilled() {
+        apply(new LogCommand.StartRules(2));
+        for (int i = 0; i < 256; i++) {
+            assertThat(register("trades-1", "reader-" + i)).isEmpty();
+        }
+
+        assertThat(register("trades-1", "one-more")).contains("at most 256 consumers");
+        assertThat(register("trades-1", "ledger-2")).isEmpty();
+    }
+
+    @Test
+    void noReadKeyMovesTheCursorOfALedgerOrOfOrderManagement() {
+        for (String name : List.of("ledger", "ledger-2", "ledger-node-east", "oms-1")) {
+            for (BusCall call :
+                    List.of(new BusCall.Commit("trades-1", name, 1), new BusCall.Retire("trades-1", name))) {
+                assertThat(vet(Scope.READ, name, call)).contains("the cluster's own");
+                assertThat(vet(Scope.NODE, "ledger-1", call)).isEmpty();
+            }
+        }
+        assertThat(vet(Scope.READ, "ledger-export", new BusCall.Commit("trades-1", "ledger-export", 1)))
+                .isEmpty();
+    }
+
+    @Test
+    void theListOfRevokedKeysHasACapacity() {
+        apply(new LogCommand.StartRules(2));
+        Identity by = new Identity(Scope.ADMIN, "operator", 1);
+        for (int serial = 0; serial <= Host.MAX_REVOKED; serial++) {
+            Refusal refusal = apply(new LogCommand.Revoke(by, new Identity(Scope.READ, "risk", serial)))
+                    .refusal();
+
+            assertThat(refusal == null).isEqualTo(serial < Host.MAX_REVOKED);
+        }
+        assertThat(host.revoked()).hasSize(Host.MAX_REVOKED);
+    }
+
+    private String vet(Scope scope, String subject, BusCall call) {
+        return host.machine().vet(new Identity(scope, subject, 1), false, BusCall.CODEC.encode(call));
+    }
+
+    private @Nullable Refusal fence(String stream, String guest) {
+        return apply(new LogCommand.Fence(stream, EPOCH, guest)).refusal();
+    }
+
+    private String register(String stream, String consumer) {
+        Applied done = apply(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Register(stream, consumer))));
+        return BusCall.Cursors.CODEC.decode(requireNonNull(done.reply())).error();
+    }
+
+    private Applied apply(LogCommand command) {
+        host.apply(applied.size() + 1L, 1, LogCommand.CODEC.encode(command));
+        return applied.get(applied.size() - 1);
+    }
+
+    private void restore() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        var image = host.image();
+        for (boolean more = true; more; ) {
+            ByteBuffer chunk = ByteBuffer.allocate(1 << 16);
+            more = image.writeTo(chunk);
+            bytes.write(chunk.array(), 0, chunk.position());
+        }
+        host = newHost();
+        host.restore(new ByteArrayInputStream(bytes.toByteArray()));
+    }
+
+    private Host newHost() {
+        List<Host> made = new ArrayList<>();
+        world.addHost(
+                        "bus-" + applied.size(),
+                        (platform, disk, scratchpad) -> made.add(new Host(
+                                new Buffers(platform, disk, "bus", 1 << 10, 1 << 10),
+                                BusMachine::new,
+                                (index, done) -> applied.add(done))))
+                .start();
+        world.runFor(World.MILLIS);
+        return made.get(0);
+    }
+}
