@@ -254,6 +254,7 @@ public final class Exchange {
         await(
                 "every report has arrived",
                 () -> accounts.stream()
+                        .filter(account -> account.account() <= Shape.ACCOUNTS)
                         .allMatch(account -> records.get(account.account() - 1).lastReport() == account.lastReport()));
         new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
     }
@@ -279,7 +280,7 @@ public final class Exchange {
     private boolean isConsumed(NodeStatus.Output output, List<NodeStatus.Input> inputs) {
         String stream = output.name();
         int readingGroups = switch (Streams.kind(stream)) {
-            case "orders", "receipts", "trades", "changes" -> 1;
+            case "orders", "receipts", "trades", "changes", "guest" -> 1;
             case "results" -> shape.omsGroups() + 1;
             default -> 0;
         };
