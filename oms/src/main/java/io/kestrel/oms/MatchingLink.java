@@ -73,24 +73,19 @@ final class MatchingLink {
         amend.write(out);
     }
 
-    /** Whether an account has an order that no mass cancel of its own has yet been sent for. */
+    /** Whether an account has an order that no mass cancel has yet been sent for. */
     boolean hasOrdersToCancel(int slot) {
-        return state.orders.firstAfter(slot, state.accounts.extra(slot, Accounts.CANCELLED_THROUGH)) != Pool.NONE;
+        return state.orders.firstAfter(slot, cancelledThrough(slot)) != Pool.NONE;
     }
 
-    /**
-     * Sends a trader's mass cancel as one for each instrument. It passes over the orders that an earlier one has dealt
-     * with, so repeating it costs nothing. If that leaves none, it goes as it is to {@code anyGroup}, for its receipt.
-     */
+    /** Sends a trader's mass cancel as one for each instrument. If there is none, it goes as it is to {@code anyGroup}. */
     void cancelEverywhere(Incoming request, int anyGroup) {
-        int slot = request.slot;
-        begin(Action.CANCEL_ALL, slot, request.number);
-        cancelAfter(slot, state.accounts.extra(slot, Accounts.CANCELLED_THROUGH));
+        begin(Action.CANCEL_ALL, request.slot, request.number);
+        cancelTheRest(request.slot);
         if (parts == 0) {
             send(anyGroup, 0);
         }
-        state.accounts.setExtra(slot, Accounts.CANCELLED_THROUGH, request.number);
-        state.sent.expectParts(slot, request.number, parts);
+        state.sent.expectParts(request.slot, request.number, parts);
     }
 
     /**
@@ -104,22 +99,43 @@ final class MatchingLink {
 
     /** The same for its orders through a request. If there are too many to name one by one, the later ones go too. */
     void cancelOrdersThrough(int slot, long request) {
-        OpenOrders open = state.orders;
-        if (open.firstAfter(slot, request) == Pool.NONE) {
-            cancelOrders(slot);
-            return;
+        if (state.orders.firstAfter(slot, request) == Pool.NONE || !cancelEach(slot, request)) {
+            begin(Action.CANCEL_ALL, slot, 0);
+            cancelTheRest(slot);
         }
+    }
+
+    /** The account has an order after {@code lastRequest}. Returns false if there were too many before it. */
+    private boolean cancelEach(int slot, long lastRequest) {
+        OpenOrders open = state.orders;
         begin(Action.CANCEL, slot, 0);
-        for (int order = open.firstAfter(slot, 0);
-                open.request(open.view(order)) <= request;
+        for (int order = open.firstAfter(slot, Math.min(cancelledThrough(slot), lastRequest));
+                open.request(open.view(order)) <= lastRequest;
                 order = open.next(order)) {
             if (parts == MAX_NAMED_ORDERS) {
-                cancelOrders(slot);
-                return;
+                return false;
             }
             cancelWork++;
             cancel.target = open.request(open.view(order));
             sendOn(OpenOrders.instrument(open.view(order)));
+        }
+        noteCancelled(slot, lastRequest);
+        return true;
+    }
+
+    /** Passes over the orders that are being cancelled already, so that an account gains nothing by repeating it. */
+    private void cancelTheRest(int slot) {
+        cancelAfter(slot, cancelledThrough(slot));
+        noteCancelled(slot, state.accounts.get(slot, Accounts.LAST_REQUEST));
+    }
+
+    private long cancelledThrough(int slot) {
+        return state.accounts.extra(slot, Accounts.CANCELLED_THROUGH);
+    }
+
+    private void noteCancelled(int slot, long throughRequest) {
+        if (state.venue.hasRules2() && throughRequest > cancelledThrough(slot)) {
+            state.accounts.setExtra(slot, Accounts.CANCELLED_THROUGH, throughRequest);
         }
     }
 

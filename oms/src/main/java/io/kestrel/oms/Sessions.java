@@ -187,11 +187,7 @@ final class Sessions {
         if (accounts.has(slot, Accounts.CANCEL_ON_DISCONNECT)) {
             accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, false);
             long inherited = accounts.extra(slot, Accounts.PROTECTED_THROUGH);
-            if (inherited == 0) {
-                matching.cancelOrders(slot);
-            } else {
-                matching.cancelOrdersThrough(slot, inherited);
-            }
+            matching.cancelOrdersThrough(slot, inherited != 0 ? inherited : accounts.get(slot, Accounts.LAST_REQUEST));
         }
     }
 

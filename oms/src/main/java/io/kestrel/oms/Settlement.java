@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
  * fill is settled by the group that holds it, and the taker's group emits the trade.
  *
- * <p>A result that contradicts this group's orders is counted, which is an alarm, and moves no more than is frozen for its order. Stopping instead would stop every
+ * <p>A result that contradicts this group's orders is counted, which is an alarm, and moves nothing. Stopping instead would stop every
  * replica for good, and an operator can cause one by placing an account in two groups.
  */
 final class Settlement {
@@ -128,15 +128,12 @@ final class Settlement {
         }
         int order = orders.find(slot, result.request, lookahead.likelyPage(named));
         long record = orders.view(order);
+        boolean closes = result.quantity == OpenOrders.open(record);
         if (result.kind == FlatResult.MISSED) {
             onMissed(slot, order, result);
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(slot, order, result);
-        } else if (covers(record, result)) {
-            boolean closes = result.quantity == OpenOrders.open(record);
-            if (closes != (result.kind == FlatResult.CANCELLED) && venue.hasRules2()) {
-                venue.count(Venue.STRAY_RESULTS);
-            }
+        } else if (covers(record, result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
             reporter.released(accounts.edit(slot), record, result, sent.advanceTo(group, result.sequence));
             release(slot, order, result.quantity);
             if (!closes) {

@@ -130,5 +130,6 @@ class AmendTest {
         oms.offer("results-1", results.all());
 
         assertThat(oms.venue().strayResults()).isEqualTo(2);
+        assertThat(maker.balance(0).frozen()).isEqualTo(110);
     }
 }

@@ -52,6 +52,15 @@ class MassCancelTest {
     }
 
     @Test
+    void disconnectingAgainSendsNoMoreCancels() {
+        trader.logIn(CANCEL_ON_DISCONNECT).buy(1, 1, 1);
+        for (int round = 0; round < 10; round++) {
+            trader.logIn(CANCEL_ON_DISCONNECT).disconnect();
+        }
+        assertThat(oms.venue().awaitingReceipt()).isEqualTo(2);
+    }
+
+    @Test
     void aHaltedVenueRefusesIt() {
         oms.apply(new OmsChange.SetTrading(0, TradingState.HALTED));
         trader.logIn(0).cancelAll(0);

@@ -212,13 +212,16 @@ final class OmsModel {
         List<OmsReply.Order> guarded = orders.stream()
                 .filter(order -> account.live && order.request() <= account.guardedThrough)
                 .toList();
-        if (guarded.size() == orders.size()) {
-            stop(id, account.stopped, true);
+        if (!guarded.isEmpty() && guarded.size() == orders.size()) {
+            cancelEverywhere(new Entry(Requests.of(id, 0, Action.CANCEL_ALL, 0, 0)), account.cancelledThrough);
         } else {
-            guarded.forEach(order -> send(
-                    new Entry(Requests.of(id, 0, Action.CANCEL, order.instrument(), order.request())),
-                    exchange.matchingGroupOf(order.instrument())));
+            guarded.stream()
+                    .filter(order -> order.request() > account.cancelledThrough)
+                    .forEach(order -> send(
+                            new Entry(Requests.of(id, 0, Action.CANCEL, order.instrument(), order.request())),
+                            exchange.matchingGroupOf(order.instrument())));
         }
+        guarded.forEach(order -> account.cancelledThrough = Math.max(account.cancelledThrough, order.request()));
         account.live = false;
         account.guardedThrough = 0;
         return account.token;
