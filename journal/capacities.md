@@ -1,0 +1,50 @@
+# Capacities: refusing before memory runs out
+
+One account's one-lot orders ran every matching replica out of memory, at 4.1 million orders under a cap of 1.26 GiB, and
+each restart died on the same entry. Order management threw inside apply at 8,388,608 accounts. Only one design of each
+part below was built, so the comparisons are by reasoning.
+
+## Where the figure comes from
+
+| Option | Why not, or why |
+| --- | --- |
+| Each node refuses by its own free memory | Replicas would diverge |
+| A number in the cluster's file | The file is written on one host, and is wrong after a restore onto smaller ones |
+| **The leader asks every member, and logs the least** | Chosen. A silent member counts as what was last logged, so its absence raises nothing |
+
+Matching's memory limits order management's table of orders, because an order leaves that table last. Counting orders for
+each matching group would allow more with many groups, at the cost of a counter on every order's path. It was not built.
+
+Rows are costed at their worst, which a client can choose: an order alone on its page, and far from its neighbours' prices.
+That is five to ten times the usual. An operator who trusts the traders can say so.
+
+## Dividing the memory
+
+Fixed proportions came first. By arithmetic, they left a host of 8 GiB room for 300,000 holdings while most of its memory
+stood empty, and the benchmark's tape has a million. Letting every table take what is free would let one trader's orders
+take the room for accounts, for good, because memory is never given back. So tables borrow only for logins and deposits.
+
+## Who is refused
+
+An account gets a row while it holds fewer than are free, which is how some switches share a buffer among ports. It needs
+one comparison and no ranking. On its own it refuses four equal accounts at 80%, so a table has a reserve of a quarter, and
+then nobody with up to a quarter is refused below the capacity.
+
+An order reserves the holding for its proceeds in its own row's cost. Opening the holding at admission would be exact, but
+costs a look-up on every order and shows empty balances. The look-up is made only once the holdings are over 62% full.
+
+## Floods of cancels
+
+A stopped account had 200,000 cancels accepted in 10 s. Refusing them keeps them from matching, but a refusal is a retained
+report too, so it does nothing for the retention. That pressure has to come before the log, and is the gateway's.
+
+## Long gaps between open orders
+
+Finding an account's first order after a number walked pages from both ends and tried numbers in step. With many orders on
+both sides of a long gap all three are slow, and one key deposed 23 leaders in 40 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| Return an empty page and a cursor | Clients of 0.1.0 go on from a page's last order |
+| A tree or skip list over the pages | More cache misses for every tenth order |
+| **File each gap of over 1,024 pages under its roundest number** | Chosen. A look-up tries 53 roundings. Short gaps cost a subtraction, and a growing gap seldom changes its key |
