@@ -31,6 +31,7 @@ class DrillTest {
                 drill("refill-from-peer", "results-1", "blocks from its peers"),
                 drill("woken-leader", "results-1", "having restarted, bus-1 refused"),
                 drill("stalled-consumer", "results-1", "not available (trimmed)"),
+                drill("greedy", "publishing", "p99 beside publishing"),
                 drill("power-cut", "cluster", "with one old disk"));
     }
 

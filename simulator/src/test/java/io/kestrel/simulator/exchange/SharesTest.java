@@ -1,0 +1,224 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.protocol.TimeInForce.GTC;
+import static io.kestrel.protocol.TimeInForce.IOC;
+import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
+import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.simulator.exchange.TradingFloor.Raw;
+import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.greedy.Greed;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No one key can stop the venue, take more than its share of it, or keep what was revoked. */
+class SharesTest {
+    private static final int GREEDY = TradingFloor.FIRST_ACCOUNT;
+    private static final int BYSTANDER = GREEDY + 1;
+    private static final Key KEY = Keys.of(Scope.TRADE, "" + GREEDY);
+    private static final TraderMessage LOGON =
+            new TraderMessage.Logon(1, TraderMessage.Logon.token(7, 1), true, false, 0, 0, false, 60_000);
+
+    @ParameterizedTest
+    @EnumSource
+    void aBystanderIsServedBesideAGreedyClientAndThroughFailovers(Greed greed) {
+        TradingFloor floor = new TradingFloor();
+        Seat bystander = floor.logOn(BYSTANDER, WATCHED);
+        Greedy greedy = new Greedy(floor.exchange, greed, GREEDY, 32);
+
+        for (String group : List.of("oms-1", "bus-1")) {
+            for (int i = 0; i < 10; i++) {
+                floor.world.runFor(30 * World.MILLIS);
+                int answered = bystander.answers.size();
+                List<Object> replies = new ArrayList<>();
+                bystander.order(1, true, IOC);
+                bystander.session.query(OmsCall.GetBalances.of(BYSTANDER), replies::add);
+                floor.exchange.operator().callOms(1, new OmsCall.GetVenue(), OmsReply.Venue.class, replies::add);
+                floor.world.runFor(100 * World.MILLIS);
+
+                assertThat(bystander.answers).hasSize(answered + 1);
+                assertThat(replies).hasSize(2);
+            }
+            var leader = floor.exchange.awaitLeader(floor.exchange.group(group)).host();
+            leader.crash();
+            leader.start();
+            floor.world.runFor(World.SECONDS);
+        }
+
+        assertThat(greedy.client().sentFrames() + greedy.client().closedLinks()).isGreaterThan(100);
+        assertThat(bystander.answers).containsOnly(Outcome.ACCEPTED);
+        assertThat(bystander.disconnects).isEmpty();
+        assertThat(statusOf(floor.exchange, "bus-1").inputs()).hasSizeLessThan(20);
+        assertThat(statusOf(floor.exchange, "bus-1").outputs()).hasSizeLessThan(20);
+        if (greed == Greed.PRYING) {
+            assertThat(greedy.client().receivedFrames()).isZero();
+        }
+    }
+
+    @Test
+    void refusedRequestsAreReadAtAboutTwoThousandASecond() {
+        TradingFloor floor = new TradingFloor();
+        Greedy greedy = new Greedy(floor.exchange, Greed.REFUSALS, GREEDY, 20);
+        floor.world.runFor(10 * World.SECONDS);
+        greedy.leave();
+
+        // It offered 40,000 a second.
+        assertThat(venueOf(floor).lastReportId()).isBetween(10_000L, 30_000L);
+    }
+
+    @Test
+    void queriesYieldToOrdersAndOnlyToThem() {
+        long besideOrders = bytesAnswered(1);
+
+        // A reply counts 5 ns a byte, and a key has a tenth of the time.
+        assertThat(besideOrders).isBetween(1_000_000L, 24_000_000L);
+        assertThat(bytesAnswered(0)).isGreaterThan(2 * besideOrders);
+    }
+
+    @Test
+    void aPublisherThatNobodyConsumesFillsItsShareAndTradingGoesOn() {
+        long budgetBytes = 256 << 10;
+        Exchange exchange = new Exchange(new World(1), Shape.of(3, budgetBytes));
+        exchange.open();
+        Greedy greedy = new Greedy(exchange, Greed.PUBLISHING, GREEDY, 24);
+        exchange.world().runFor(5 * World.SECONDS);
+        exchange.trade(50);
+        greedy.leave();
+
+        assertThat(exchange.traders().pressureRefusals()).isZero();
+        assertThat(statusOf(exchange, "bus-1").outputs().stream()
+                        .filter(output -> BusCall.isGuestStream(output.name()))
+                        .mapToLong(NodeStatus.Output::heldBytes)
+                        .sum())
+                .isBetween(budgetBytes / 16, budgetBytes / 8);
+        exchange.drainAndAudit();
+    }
+
+    @Test
+    void aSecondConnectionWithALiveTokenIsRefusedAndTheFirstGoesOn() {
+        TradingFloor floor = new TradingFloor();
+        Raw first = logOn(floor, floor.connect(KEY));
+        Raw second = logOn(floor, floor.connect(KEY));
+
+        assertThat(second.messages).singleElement().isInstanceOf(TraderMessage.Closed.class);
+        first.send(new TraderMessage.Query(1, new OmsCall.GetInstruments(0)));
+        floor.await("the first is answered", () -> first.messages.size() == 2);
+        assertThat(first.messages.get(1)).isInstanceOf(TraderMessage.Reply.class);
+    }
+
+    @Test
+    void aRevokedKeyHearsNothingMoreThoughItsConnectionsSharedAToken() {
+        for (var secondGateway : List.of(WATCHED, OTHER)) {
+            for (int closing = 0; closing < 2; closing++) {
+                TradingFloor floor = new TradingFloor();
+                rest(floor, 1);
+                List<Raw> both =
+                        List.of(logOn(floor, floor.connect(KEY)), logOn(floor, floor.connect(KEY, secondGateway)));
+                both.get(closing).link().close();
+                floor.world.runFor(100 * World.MILLIS);
+                floor.change(1, new OmsChange.Revoke(KEY.identity()));
+                Seat taker = floor.logOn(BYSTANDER, WATCHED);
+                taker.order(1, false, IOC);
+                floor.await("the order has filled", () -> taker.reports.size() == 2);
+                floor.world.runFor(100 * World.MILLIS);
+
+                assertThat(both.get(1 - closing).reportNumbers).isEmpty();
+                assertThat(both.get(1 - closing).messages).last().isInstanceOf(TraderMessage.Closed.class);
+            }
+        }
+    }
+
+    /** The first connection's login is reported late, after a spell in which nobody had asked for the account's reports. */
+    @Test
+    void aLogonThatReusesATokenDoesNotTakeTheEarlierOnesAnswer() {
+        TradingFloor floor = new TradingFloor();
+        rest(floor, 100);
+        Seat taker = floor.logOn(BYSTANDER, OTHER);
+        Raw first = floor.connect(KEY);
+        Raw second = floor.connect(KEY);
+        floor.world.runFor(100 * World.MILLIS);
+        boolean[] submitted = {false};
+        floor.world
+                .trace()
+                .onSend((link, frame) -> submitted[0] |= link.local().equals(floor.gatewayHost)
+                        && link.identity().scope() == Scope.NODE
+                        && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Submit);
+        first.send(LOGON);
+        while (!submitted[0]) {
+            floor.world.runFor(10 * World.MICROS);
+        }
+        floor.world.network().linksOf(floor.gatewayHost).stream()
+                .filter(link -> link.identity().scope() == Scope.NODE)
+                .forEach(link -> link.peer().stall(80 * World.MILLIS));
+
+        for (Runnable step : List.<Runnable>of(
+                () -> {},
+                first.link()::close,
+                () -> taker.order(10, false, IOC),
+                () -> second.send(LOGON),
+                () -> taker.order(10, false, IOC))) {
+            step.run();
+            floor.world.runFor(15 * World.MILLIS);
+        }
+        floor.await("the second is told", () -> !second.messages.isEmpty());
+
+        assertThat(second.messages).singleElement().extracting("cause").isEqualTo(CloseCause.SUPERSEDED);
+    }
+
+    /** What the leader sends a greedy reader in a second. */
+    private static long bytesAnswered(int ordersPerStep) {
+        TradingFloor floor = new TradingFloor();
+        Seat bystander = floor.logOn(BYSTANDER, WATCHED);
+        new Greedy(floor.exchange, Greed.READER_QUERIES, GREEDY, 200);
+        var leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+        long[] bytes = {0};
+        floor.world.trace().onSend((link, frame) -> {
+            bytes[0] += link.local().equals(leader) && link.identity().scope() == Scope.READ ? frame.capacity() : 0;
+        });
+        for (int i = 0; i < 100; i++) {
+            bystander.order(ordersPerStep, true, IOC);
+            floor.world.runFor(10 * World.MILLIS);
+        }
+        return bytes[0];
+    }
+
+    private static void rest(TradingFloor floor, int orders) {
+        Seat maker = floor.logOn(GREEDY, WATCHED);
+        maker.order(orders, true, GTC);
+        floor.await("the orders rest", () -> maker.answers.size() == orders);
+        maker.session.close();
+    }
+
+    private static Raw logOn(TradingFloor floor, Raw raw) {
+        raw.send(LOGON);
+        floor.await("the logon is answered", () -> !raw.messages.isEmpty());
+        return raw;
+    }
+
+    private static NodeStatus statusOf(Exchange exchange, String group) {
+        return exchange.awaitLeader(exchange.group(group)).status().orElseThrow();
+    }
+
+    private static OmsReply.Venue venueOf(TradingFloor floor) {
+        List<OmsReply.Venue> venue = new ArrayList<>();
+        floor.exchange.operator().callOms(1, new OmsCall.GetVenue(), OmsReply.Venue.class, venue::add);
+        floor.await("the venue is read", () -> !venue.isEmpty());
+        return venue.get(0);
+    }
+}
