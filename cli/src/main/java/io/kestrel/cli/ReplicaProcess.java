@@ -6,6 +6,7 @@ import io.kestrel.lab.Threads;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Host;
+import io.kestrel.operations.StateMemory;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
@@ -40,12 +41,14 @@ final class ReplicaProcess {
         String name = start.node().name();
         SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
         witness.keep(loop::log);
+        long stateBytes = StateMemory.bytesFor(config, start.node(), Host.local());
         if (config.kafka().isEmpty()) {
-            return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness));
+            return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness).withStateBytes(stateBytes));
         }
         Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
         BusAccess kafka = new KafkaEndpoints(start.cluster().kafka(), margin, loop, loop::log);
-        return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness, kafka));
+        return loop.call(
+                () -> new Node(loop, config, name, start.key(), disk, witness, kafka).withStateBytes(stateBytes));
     }
 
     /** Hands over first, and closes the sockets at once, which the JVM would leave open for 300 ms more. */

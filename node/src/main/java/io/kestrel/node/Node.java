@@ -38,6 +38,7 @@ public final class Node {
     private final Requests requests;
     private final Feeds feeds;
     private final Detour detour;
+    private final MemorySurvey memory;
     private final Port port;
     private final Repairer repairer;
     /** Gateways read reports from followers. */
@@ -68,7 +69,8 @@ public final class Node {
         requests = new Requests(parts, pressures, valve);
         feeds = new Feeds(parts);
         detour = new Detour(parts, routes);
-        Upkeep upkeep = new Upkeep(parts, valve, disk);
+        memory = new MemorySurvey(parts, key);
+        Upkeep upkeep = new Upkeep(parts, valve, memory, disk);
         port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::status);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, port);
@@ -83,6 +85,13 @@ public final class Node {
     /** Takes in the groups that have been added to the cluster's file. */
     public void onGrowth(ClusterConfig grown) {
         routes.onGrowth(grown);
+        memory.onGrowth(grown);
+    }
+
+    /** Says how much memory this node's state may take. Order management's capacities fit the smallest of these. */
+    public Node withStateBytes(long bytes) {
+        memory.setStateBytes(bytes);
+        return this;
     }
 
     /** See {@link Replica#retire}. */
@@ -149,6 +158,7 @@ public final class Node {
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
+        memory.poll(nowNs);
         replica.setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
             valve.poll(nowNs);

@@ -22,13 +22,15 @@ final class Upkeep {
 
     private final Parts parts;
     private final Valve valve;
+    private final MemorySurvey memory;
     private final Disk disk;
     private final SnapshotDownloads downloads;
 
     /** What a forced admission gives up, until this node has led. */
     private List<NodeStatus.Input> published = List.of();
 
-    Upkeep(Parts parts, Valve valve, Disk disk) {
+    Upkeep(Parts parts, Valve valve, MemorySurvey memory, Disk disk) {
+        this.memory = memory;
         this.parts = parts;
         this.valve = valve;
         this.disk = disk;
@@ -40,6 +42,8 @@ final class Upkeep {
         String refusal = "";
         if (request instanceof NodeMessage.GetRules) {
             reply.accept(Rules.CODEC.encode(parts.host().machine().rules()));
+        } else if (request instanceof NodeMessage.GetMemory) {
+            reply.accept(memory.answer());
         } else if (session.scope() != Scope.ADMIN) {
             refusal = "this needs an admin key";
         } else if (request instanceof NodeMessage.ReadSnapshot read) {

@@ -215,6 +215,10 @@ public sealed interface NodeMessage {
     @Tag(74)
     record GetRules(long call) implements Upkeep {}
 
+    /** Any replica answers with the memory that it can give to its state. */
+    @Tag(90)
+    record GetMemory(long call) implements Upkeep {}
+
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {
         NOT_LEADER,
