@@ -3,8 +3,8 @@ groups:
   - name: kestrel
     rules:
       # A group whose members are all down has no series, so this one remembers it for as long as the job is scraped.
-      - record: group:kestrel_known:max
-        expr: max by (job, group) (kestrel_healthy * 0 + 1 or last_over_time(group:kestrel_known:max[1d])) and on (job) up
+      - record: kestrel:group_known
+        expr: max by (job, group) (kestrel_healthy * 0 + 1 or last_over_time(kestrel:group_known[1d])) and on (job) up
 
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0
@@ -31,7 +31,7 @@ groups:
           runbook: 'Its `NOTE` in `kestrel status` says what it waits for. A node that is copying from its peers needs only time.'
 
       - alert: KestrelNoLeader
-        expr: group:kestrel_known:max{group=~"(oms|matching|bus)-.*"} unless on (job, group) kestrel_role{role="leader"} == 1
+        expr: kestrel:group_known{group=~"(oms|matching|bus)-.*"} unless on (job, group) kestrel_role{role="leader"} == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -39,7 +39,7 @@ groups:
           runbook: 'Start the members that are down. After reboots all must be present; if one is gone for good, use `kestrel force-admission`.'
 
       - alert: KestrelNoneServing
-        expr: group:kestrel_known:max{group=~"gateway|ledger"} unless on (job, group) kestrel_ready == 1
+        expr: kestrel:group_known{group=~"gateway|ledger"} unless on (job, group) kestrel_ready == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -146,7 +146,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Requests are refused as overloaded'
-          runbook: 'If the venue is not restricted too, order management has no room for more orders: see `kestrel_open_orders`, and set `kestrel limits`.'
+          runbook: 'If the venue is not restricted too, order management has no room for more orders: see `kestrel capacity`.'
+
+      - alert: KestrelTableFilling
+        expr: max by (job, group, table) (kestrel_table_used / (kestrel_table_capacity > 0)) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.table }} in {{ $labels.group }} is over 80% full'
+          runbook: 'Run `kestrel capacity`. Move memory to the table, give the smallest member more, or set `kestrel limits` for the largest account.'
 
       - alert: KestrelStrayResults
         expr: max by (job, group) (increase(kestrel_stray_results_total[10m])) > 0

@@ -60,7 +60,7 @@ class MonitoringTest {
             awaitSum(cluster, "kestrel_open_orders", 3 * 320);
             awaitSum(cluster, "kestrel_stream_published_id.*\"orders-1-1\"", 320);
             awaitSum(cluster, "kestrel_role.*\"leader\"", 3);
-            awaitSum(cluster, "kestrel_ready", 12);
+            awaitSum(cluster, "kestrel_ready", 14);
 
             String pages = scrapeAll(cluster);
             assertThat(Metric.values()).allSatisfy(metric -> assertThat(pages).contains("\n" + metric.family()));
