@@ -121,6 +121,10 @@ public final class NodeProcess {
         if (node.group().equals(NodeConfig.LEDGER) && node.jdbcUrl().isEmpty()) {
             PrivateFiles.folder(node.dataDir());
         }
+        Path localData = clusterFile.resolveSibling("data");
+        if (localData.equals(node.dataDir().getParent())) {
+            PrivateFiles.folder(localData);
+        }
         FileChannel claim = lockFile(node.name() + ".lock");
         if (claim.tryLock() == null) {
             claim.close();
