@@ -3,6 +3,8 @@ package io.kestrel.cli;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Jvm;
+import io.kestrel.operations.recovery.GenerationRecord;
+import io.kestrel.protocol.Streams;
 import java.io.Closeable;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -32,6 +34,10 @@ final class NodeCommand extends ClusterCommand {
         }
         try (Closeable claim = cluster.process(name).claim()) {
 
+            if (node.isReplica() && !Streams.kind(node.group()).equals("bus")) {
+                new GenerationRecord(cluster.file())
+                        .markStarted(cluster.config().generation());
+            }
             NodeStart start = NodeStart.of(cluster, node);
             switch (node.group()) {
                 case NodeConfig.GATEWAY -> GatewayProcess.run(start);

@@ -1,9 +1,12 @@
 package io.kestrel.cli;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.BackupTaker;
 import io.kestrel.operations.recovery.BusRepair;
+import io.kestrel.operations.recovery.GenerationRecord;
+import io.kestrel.operations.recovery.LedgerRestorer;
 import io.kestrel.operations.recovery.Plan;
 import io.kestrel.operations.recovery.Planner;
 import io.kestrel.operations.recovery.Restorer;
@@ -56,7 +59,7 @@ final class RecoveryCommands {
         @Option(names = "--from", paramLabel = "FOLDER", required = true)
         private Path folder;
 
-        @Option(names = "--accept-data-loss", description = "Go on although more was published than the backup holds.")
+        @Option(names = "--accept-data-loss", description = "Go on although the backup lacks something, or may.")
         private boolean acceptLoss;
 
         @Option(names = "--bus-lost", description = "The bus is gone too. Make a new one, and let IDs jump.")
@@ -65,19 +68,19 @@ final class RecoveryCommands {
         @Option(
                 names = "--save-missing",
                 paramLabel = "FOLDER",
-                description = "First write, as CSV, what the bus holds and the backup lacks.")
+                description = "First write, as CSV, what the backup lacks and the bus or a ledger holds.")
         private @Nullable Path missingFolder;
 
         @Option(
                 names = "--generation",
                 paramLabel = "N",
-                description = "The least new generation, if the cluster's file is older than the last restore.")
+                description = "A generation above all that were ever used, if nothing here proves which those are.")
         private long leastGeneration;
 
         @Option(
                 names = "--write-plan",
                 paramLabel = "FILE",
-                description = "For separate hosts: decide, and change nothing.")
+                description = "For separate hosts: decide, and take a generation, but restore nothing.")
         private @Nullable Path planOut;
 
         @Option(
@@ -86,20 +89,34 @@ final class RecoveryCommands {
                 description = "For separate hosts: restore this machine's nodes as decided.")
         private @Nullable Path planIn;
 
+        @Option(
+                names = "--record-only",
+                description = "Only give this machine's stopped ledgers what they lack. The cluster may be trading.")
+        private boolean recordOnly;
+
         @Override
         void run(Cluster cluster) throws IOException {
-            if (planIn != null && (planOut != null || acceptLoss || busLost || leastGeneration != 0)) {
+            boolean chooses = planOut != null || acceptLoss || busLost || leastGeneration != 0 || missingFolder != null;
+            if (recordOnly && (chooses || planIn != null)) {
+                throw new IllegalArgumentException("--record-only takes only --from");
+            }
+            if (planIn != null && chooses) {
                 throw new IllegalArgumentException("a plan has made every choice, so --plan takes only --from");
             }
-            if (missingFolder != null && (planIn != null || busLost)) {
-                throw new IllegalArgumentException(
-                        "--save-missing asks the bus, so it goes with neither --plan nor --bus-lost");
-            }
             Backup backup = Backup.open(folder);
+            if (recordOnly) {
+                new LedgerRestorer(cluster, backup, System.out::println).restoreAlone();
+                System.out.println("The stopped ledgers have the backup's record. Next, start them.");
+                return;
+            }
             Plan plan = planIn != null ? Plan.read(planIn) : decide(cluster, backup);
             if (planOut != null) {
+                // In this order no plan exists whose generation is free, and a plan that cannot be written takes none.
+                DurableFiles.write(planOut, "");
+                new GenerationRecord(cluster.file()).reserve(plan);
                 plan.write(planOut);
-                System.out.println("Next, run restore with --plan on every host.");
+                System.out.println(cluster.file() + " is now in generation " + plan.generation()
+                        + ". Next, run restore with --plan on every host.");
             } else {
                 new Restorer(backup, plan, System.out::println).apply(cluster);
                 System.out.println("This machine is in generation " + plan.generation() + ". Next, run up"
@@ -115,16 +132,17 @@ final class RecoveryCommands {
                 throw new IllegalArgumentException(
                         "some nodes are on other hosts: run this once with --write-plan, and then on each host with --plan");
             }
+            var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder);
             if (busLost) {
-                return planner.withoutTheBus(acceptLoss, leastGeneration);
+                return planner.withoutTheBus(choices);
             }
-            if (planOut == null) {
-                planner.startWitnesses();
+            if (planOut != null) {
+                return planner.withTheBus(choices);
             }
-            if (missingFolder != null) {
-                planner.saveMissing(missingFolder);
-            }
-            return planner.withTheBus(acceptLoss, leastGeneration);
+            planner.startWitnesses();
+            Plan plan = planner.withTheBus(choices);
+            planner.stopLedgers();
+            return plan;
         }
     }
 
@@ -158,7 +176,7 @@ final class RecoveryCommands {
         @Option(
                 names = "--accept-data-loss",
                 description =
-                        "Confirms that the missing members will not return. Without it, only says what would be lost.")
+                        "Confirms that the missing members will not return, and gives up the changes that the node lacks. Without it, only names them.")
         private boolean accepted;
 
         @Override

@@ -88,7 +88,7 @@ class BackupTest {
     }
 
     @Test
-    void aBusThatIsAtTheBackupNeedsNoFlagAndTheOldGenerationIsShutOut() throws IOException {
+    void aBackupThatLacksNothingNeedsNoFlagAndTheOldGenerationIsShutOut() throws IOException {
         Path backup = dir.resolve("backup");
         Path plan = dir.resolve("plan");
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("");
@@ -108,7 +108,6 @@ class BackupTest {
             };
             try (Trader trader = Trader.connect(gateways, cluster.tradeKey(1), listener)) {
                 assertThat(trader.balances().join()).isNotNull();
-                local.ok("deposit --account 1 --asset 0 --id late --amount 5");
                 NodeProcess.stop(cluster.localProcesses().stream()
                         .filter(node -> !node.node().name().matches("bus-.*|ledger.*"))
                         .toList());

@@ -129,6 +129,12 @@ class RepairTest {
                     .venue()
                     .holderOf(1)
                     .change(new OmsChange.Transfer("lost", List.of(new OmsChange.Movement(1, 0, 5))));
+            local.ok("revoke trade 3");
+            local.awaitStatus(
+                    "the changes to be published",
+                    status -> status.stream("changes-1")
+                            .filter(changes -> changes.publishedId() == changes.lastId())
+                            .isPresent());
             ReportCursor told;
             try (Trader trader = venue.trader(1)) {
                 assertThat(trader.buy(99, 1, 1, TimeInForce.GTC).join().outcome())
@@ -141,7 +147,10 @@ class RepairTest {
 
             Run look = local.run("force-admission oms-1-a");
             look.failedWith(2, "nothing was changed");
-            assertThat(look.out()).contains("WILL BE LOST: reports-1: IDs 1 to ", "CANNOT BE KNOWN");
+            assertThat(look.out())
+                    .contains("WILL BE LOST: reports-1: IDs 1 to ", "CANNOT BE KNOWN")
+                    .containsPattern("WILL BE LOST: changes-1: .*transfer lost: 5")
+                    .containsPattern("WILL BE LOST: changes-1: .*revoke trade key 1 of 3");
             local.ok("force-admission --accept-data-loss oms-1-a");
             local.ok("up");
 
@@ -167,6 +176,11 @@ class RepairTest {
             assertThat(local.ok("history"))
                     .filteredOn(line -> line.contains("force-admission"))
                     .hasSize(1);
+            local.awaitStatus(
+                    "the changes to be published again",
+                    status -> status.stream("changes-1")
+                            .filter(changes -> changes.stuck().isEmpty() && changes.consumedId() == changes.lastId())
+                            .isPresent());
             local.ok("verify");
         }
     }

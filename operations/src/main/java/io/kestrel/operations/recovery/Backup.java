@@ -1,8 +1,14 @@
 package io.kestrel.operations.recovery;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.real.FileDisk;
+import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Position;
 import io.kestrel.replication.Envelope;
+import io.kestrel.replication.Transplant;
+import io.kestrel.stream.Positions;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -37,6 +44,10 @@ public record Backup(Path folder, Manifest manifest) {
                 throw new IllegalArgumentException(file + " is damaged or missing, so the backup cannot be used");
             }
         }
+        // An earlier release, or a copy, may have left it open.
+        if (Files.isWritable(folder) && Files.getOwner(folder).equals(Files.getOwner(Path.of("/proc/self")))) {
+            PrivateFiles.folder(folder);
+        }
         return new Backup(folder, manifest);
     }
 
@@ -47,7 +58,7 @@ public record Backup(Path folder, Manifest manifest) {
                 + manifest.parts().stream().mapToLong(Manifest.Part::bytes).sum() + " bytes"
                 + manifest.streams().stream()
                         .map(stream -> "\n  " + stream.name() + " through ID "
-                                + stream.last().id())
+                                + stream.last().id() + (hasRecordOf(stream.name()) ? ", with the ledger's record" : ""))
                         .collect(Collectors.joining());
     }
 
@@ -62,7 +73,33 @@ public record Backup(Path folder, Manifest manifest) {
         }
     }
 
+    /** A stream that is younger than the backup had no messages then. */
+    Manifest.Published published(String stream) {
+        return manifest.streams().stream()
+                .filter(saved -> saved.name().equals(stream))
+                .findFirst()
+                .orElse(new Manifest.Published(stream, Position.START, Position.START, List.of()));
+    }
+
+    /** Where a group's streams stood; at their starts if it is younger than the backup. */
+    Positions positionsOf(String group) throws IOException {
+        if (!manifest.groups().contains(group)) {
+            return new Positions(List.of(), List.of(), List.of(), 0);
+        }
+        try (Disk.File snapshot = FileDisk.reading(snapshotIn(folder, group))) {
+            return Positions.ENVELOPE.read(Transplant.imageIn(snapshot));
+        }
+    }
+
+    boolean hasRecordOf(String stream) {
+        return manifest.parts().stream()
+                .anyMatch(part -> recordIn(folder, stream).endsWith(part.name()));
+    }
+
     <E extends Exception> void read(Manifest.Published stream, Visitor<E> visitor) throws IOException, E {
+        if (stream.after().equals(stream.last())) {
+            return;
+        }
         try (InputStream in = new BufferedInputStream(Files.newInputStream(messagesIn(folder, stream.name())))) {
             for (long id = stream.after().id(); id < stream.last().id(); ) {
                 Block block = BLOCK.read(in);
@@ -78,6 +115,10 @@ public record Backup(Path folder, Manifest manifest) {
 
     static Path messagesIn(Path folder, String stream) {
         return folder.resolve(stream + ".messages");
+    }
+
+    static Path recordIn(Path folder, String stream) {
+        return folder.resolve(stream + ".record");
     }
 
     static Manifest.Part measure(Path file) throws IOException {

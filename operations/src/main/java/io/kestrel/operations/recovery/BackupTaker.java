@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.ledger.Export;
+import io.kestrel.ledger.Gap;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.real.FileDisk;
+import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
@@ -22,7 +27,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,13 +85,13 @@ public final class BackupTaker {
         if (Files.exists(folder) && !Files.isDirectory(folder)) {
             throw new IllegalArgumentException(folder + " is not a folder");
         }
-        Files.createDirectories(
-                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectories(folder);
         try (Stream<Path> entries = Files.list(folder)) {
             if (entries.findAny().isPresent()) {
                 throw new IllegalArgumentException(folder + " is not empty; each backup needs a folder of its own");
             }
         }
+        PrivateFiles.folder(folder);
         DurableFiles.sync(folder.resolve(".."));
     }
 
@@ -124,14 +128,24 @@ public final class BackupTaker {
                     new Manifest.Published(stream, copyMessages(stream, last), last, consumersOnceHeld(stream, last)));
             files.add(Backup.messagesIn(folder, stream));
         }
+        for (Manifest.Published stream : streams) {
+            if (Ledgers.isRecorded(stream.name())
+                    && !Ledgers.all(cluster.config()).isEmpty()) {
+                files.add(copyRecord(stream));
+            }
+        }
         List<Manifest.Part> parts = new ArrayList<>();
         for (Path file : files) {
             DurableFiles.sync(file);
             parts.add(Backup.measure(file));
         }
         DurableFiles.sync(folder);
-        return new Manifest(
-                cluster.config().id(), cluster.config().generation(), timeMs, wiring.groups(), streams, parts);
+        // The file on the machine that takes a backup may be older than the last restore.
+        long generation = heads.values().stream()
+                .flatMap(head -> head.inputs().stream())
+                .mapToLong(input -> input.fence().generation())
+                .reduce(cluster.config().generation(), Math::max);
+        return new Manifest(cluster.config().id(), generation, timeMs, wiring.groups(), streams, parts);
     }
 
     private Positions copySnapshot(String group, long index) throws IOException {
@@ -141,7 +155,7 @@ public final class BackupTaker {
                     group + " has not finished its snapshot after " + SNAPSHOT.toMinutes() + " minutes");
         }
         Path file = Backup.snapshotIn(folder, group);
-        try (OutputStream out = Files.newOutputStream(file)) {
+        try (OutputStream out = create(file)) {
             long[] offset = {0};
             DirectBuffer piece;
             do {
@@ -167,7 +181,7 @@ public final class BackupTaker {
                 throw new KestrelException(stream + " cannot be read after ID " + triedId);
             }
             triedId = trimmed.id();
-            try (OutputStream out = Files.newOutputStream(Backup.messagesIn(folder, stream))) {
+            try (OutputStream out = create(Backup.messagesIn(folder, stream))) {
                 if (trimmed.id() >= last.id()) {
                     return last;
                 }
@@ -177,6 +191,25 @@ public final class BackupTaker {
                 // A trim has overtaken the read, so there is less to copy.
             }
         }
+    }
+
+    /** What the sender has trimmed, only the ledgers have. */
+    private Path copyRecord(Manifest.Published stream) throws IOException {
+        Path file = Backup.recordIn(folder, stream.name());
+        try (LedgerRecord record = new LedgerRecord(cluster);
+                OutputStream out = create(file)) {
+            for (Gap gap : Export.write(record, stream.name(), stream.after().id(), out)) {
+                if (!gap.isJump()) {
+                    progress.accept(
+                            "no ledger has " + gap.range() + " of " + stream.name() + ", so the backup lacks them");
+                }
+            }
+        }
+        return file;
+    }
+
+    private static OutputStream create(Path file) throws IOException {
+        return Files.newOutputStream(PrivateFiles.file(file));
     }
 
     /** Waits for the bus to hold all that the backup does, so that a restore knows a shorter bus to have lost data. */

@@ -3,6 +3,7 @@ package io.kestrel.operations.recovery;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.kafka.KafkaBus;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -41,7 +42,10 @@ public final class BusRepair {
         backup.requireOf(cluster.config());
         cluster.prepareBus();
         for (Manifest.Published stream : backup.manifest().streams()) {
-            stream.consumers().forEach(name -> cluster.bus().call(new BusCall.Register(stream.name(), name), TIMEOUT));
+            // The setup registers the ledgers of today, which need not be those of the backup.
+            stream.consumers().stream()
+                    .filter(name -> !Ledgers.isCursor(name))
+                    .forEach(name -> cluster.bus().call(new BusCall.Register(stream.name(), name), TIMEOUT));
         }
     }
 

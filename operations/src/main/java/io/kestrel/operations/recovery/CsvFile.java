@@ -2,10 +2,12 @@ package io.kestrel.operations.recovery;
 
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.StreamCsv;
+import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.Block;
 import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -18,12 +20,16 @@ final class CsvFile implements Closeable {
     CsvFile(Path folder, String stream) throws IOException {
         file = Files.createDirectories(folder).resolve(stream + ".csv");
         csv = new StreamCsv(stream);
-        out = Files.newBufferedWriter(file);
+        out = Files.newBufferedWriter(PrivateFiles.file(file));
         out.append(csv.header()).append('\n');
     }
 
-    void add(Block block) throws IOException {
-        out.append(csv.rows(block.after().id(), block.messages(), block.count()));
+    void add(Block block) {
+        try {
+            out.append(csv.rows(block.after().id(), block.messages(), block.count()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

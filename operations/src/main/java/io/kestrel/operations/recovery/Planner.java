@@ -1,14 +1,16 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.client.Chain;
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.StreamReader;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.NodeProcess;
-import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Member;
@@ -25,11 +27,20 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a backup with whatever has outlived it, and decides where each published stream goes on. */
 public final class Planner {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    /**
+     * What the operator has decided.
+     *
+     * @param generation one that is known to be above all that were used, or 0
+     * @param missingFolder where to write, as CSV, what the backup lacks and the bus or a ledger has
+     */
+    public record Choices(
+            boolean acceptLoss, long generation, @Nullable Path missingFolder) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -42,35 +53,48 @@ public final class Planner {
         this.cluster = cluster;
         this.backup = backup;
         this.report = report;
-        Restorer.requireSameGroups(cluster.config(), backup);
+        Restorer.requireGroupsOf(backup, cluster.config());
     }
 
-    /** IDs go on from the bus's tails. {@code leastGeneration} is for an operator who knows of later restores. */
-    public Plan withTheBus(boolean acceptLoss, long leastGeneration) throws IOException {
+    /** IDs go on from the bus's tails. */
+    public Plan withTheBus(Choices choices) throws IOException {
         requireStopped(node -> !outlivesRestore(node));
+        cluster.config().publishedStreams().forEach(this::describe);
+        GenerationSearch generations = new GenerationSearch(cluster, backup);
+        Map<String, Positions> heard = new LastWord(cluster).hear();
         askLedgers();
+        Remains remains = new Remains(cluster, false);
         List<Plan.Tail> tails = new ArrayList<>();
-        for (Manifest.Published stream : backup.manifest().streams()) {
-            tails.add(new Plan.Tail(stream.name(), compare(stream)));
+        for (String stream : cluster.config().publishedStreams()) {
+            Position tail = compare(backup.published(stream), remains);
+            tails.add(new Plan.Tail(stream, tail));
+            generations.onId(tail.id());
+            generations.onFence(fenceOf(stream));
+            save(remains, stream, tail.id(), choices);
         }
-        long fenced = cluster.status().nodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.replica()))
-                .flatMap(replica -> replica.inputs().stream())
-                .mapToLong(input -> input.fence().generation())
-                .max()
-                .orElse(0);
-        return decide(acceptLoss, generation(Math.max(leastGeneration, fenced + 1)), false, tails);
+        for (String group : new Wiring(cluster.config()).ofKind("oms")) {
+            compare(group, heard.get(group), tails);
+        }
+        return decide(choices, generations, false, tails);
     }
 
     /** Nothing can prove what was published, so IDs move to the new generation's range. */
-    public Plan withoutTheBus(boolean acceptLoss, long leastGeneration) throws IOException {
+    public Plan withoutTheBus(Choices choices) throws IOException {
         requireStopped(node -> true);
-        long generation = generation(leastGeneration);
-        for (Manifest.Published stream : backup.manifest().streams()) {
-            missing.add(stream.name() + ": whatever was published after ID "
-                    + stream.last().id() + "; IDs will go on from " + (Generations.start(generation) + 1));
+        GenerationSearch generations = new GenerationSearch(cluster, backup);
+        Remains remains = new Remains(cluster, true);
+        for (String stream : cluster.config().publishedStreams()) {
+            long savedId = backup.published(stream).last().id();
+            long postedId = remains.postedId(stream);
+            generations.onId(postedId);
+            missing.add(stream + ": whatever was published after ID " + savedId
+                    + (postedId > savedId ? "; a ledger has posted through " + postedId : ""));
+            if (Streams.kind(stream).equals("changes")) {
+                missing.addAll(remains.changes(stream, savedId, postedId));
+            }
+            save(remains, stream, postedId, choices);
         }
-        return decide(acceptLoss, generation, true, List.of());
+        return decide(choices, generations, true, List.of());
     }
 
     /** Starts this machine's bus nodes and ledgers, which have to be asked. */
@@ -83,25 +107,11 @@ public final class Planner {
         }
     }
 
-    /** Writes, as CSV, those of the messages after the backup that the bus still holds. */
-    public void saveMissing(Path folder) throws IOException {
-        for (Manifest.Published stream : backup.manifest().streams()) {
-            BusCall.Cursors bus = describe(stream.name());
-            long afterId = Math.max(bus.trimmed().id(), stream.last().id());
-            try (StreamReader reader = cluster.bus().read(stream.name(), Chain.after(afterId));
-                    CsvFile file = new CsvFile(folder, stream.name())) {
-                for (long id = afterId; id < bus.tail().id(); ) {
-                    Block block = reader.poll(TIMEOUT);
-                    if (block == null) {
-                        throw new KestrelException("the bus does not deliver " + stream.name() + " after ID " + id);
-                    }
-                    file.add(block);
-                    id = block.last().id();
-                }
-                report.accept(
-                        file + " has " + Math.max(0, bus.tail().id() - afterId) + " messages that the backup lacks");
-            }
-        }
+    /** A restore loads the backup's record into the ledgers that are stopped. */
+    public void stopLedgers() throws IOException {
+        NodeProcess.stop(cluster.localProcesses().stream()
+                .filter(process -> process.node().group().equals(NodeConfig.LEDGER))
+                .toList());
     }
 
     static boolean outlivesRestore(NodeConfig node) {
@@ -109,34 +119,80 @@ public final class Planner {
                 || Streams.kind(node.group()).equals("bus");
     }
 
-    private Plan decide(boolean acceptLoss, long generation, boolean busLost, List<Plan.Tail> tails) {
+    private Plan decide(Choices choices, GenerationSearch generations, boolean busLost, List<Plan.Tail> tails) {
         String list = missing.stream().map(line -> "\n  " + line).collect(Collectors.joining());
-        if (!missing.isEmpty() && !acceptLoss) {
+        if (!missing.isEmpty() && !choices.acceptLoss()) {
             throw new KestrelException("the backup lacks:" + list
                     + "\nNothing was changed. To go on without these, add --accept-data-loss.");
         }
+        long generation = generations.unused(choices.generation());
         report.accept(missing.isEmpty() ? "the backup lacks nothing that was published" : "going on without:" + list);
-        report.accept("Resting orders, transfers, revocations and other changes since " + backup.time()
-                + " publish nothing, so cannot be counted. Any that were made are undone.");
+        if (busLost) {
+            report.accept("IDs will go on from " + (Generations.start(generation) + 1));
+        }
         return new Plan(cluster.config().id(), backup.manifest().timeMs(), generation, busLost, tails);
     }
 
-    private long generation(long least) {
-        long next = Math.max(
-                least, Math.max(cluster.config().generation(), backup.manifest().generation()) + 1);
-        if (next > Generations.LAST) {
-            throw new IllegalArgumentException("a cluster has at most " + Generations.LAST + " generations");
+    private void save(Remains remains, String stream, long lastId, Choices choices) throws IOException {
+        Path folder = choices.missingFolder();
+        if (folder != null) {
+            try (CsvFile file = new CsvFile(folder, stream)) {
+                List<String> unread =
+                        remains.read(stream, backup.published(stream).last().id(), lastId, file::add);
+                report.accept(file + " has the messages that the backup lacks"
+                        + (unread.isEmpty() ? "" : ", except " + String.join(" and ", unread)));
+            }
         }
-        return next;
     }
 
-    private Position compare(Manifest.Published stream) {
+    /** The newest generation that has published a stream, or 0. */
+    private long fenceOf(String stream) throws IOException {
+        if (cluster.bus() instanceof KafkaBus kafka) {
+            return kafka.generationOf(stream, TIMEOUT);
+        }
+        NodeState leader =
+                new Maintenance(cluster, report).leaderOf(cluster.config().busOf(stream));
+        return requireNonNull(leader.replica()).inputs().stream()
+                .filter(input -> input.name().equals(stream))
+                .mapToLong(input -> input.fence().generation())
+                .max()
+                .orElse(0);
+    }
+
+    /** Names what an order-management group has done since the backup, and the bus does not show. */
+    private void compare(String group, @Nullable Positions now, List<Plan.Tail> tails) throws IOException {
+        if (now == null || cluster.config().generation() != backup.manifest().generation()) {
+            missing.add(group + ": any orders, and any unpublished transfers or revocations, since " + backup.time()
+                    + ". Nothing proves that there are none, because "
+                    + (now == null
+                            ? "its data folders on this machine cannot elect a leader"
+                            : "it has been restored since"));
+            return;
+        }
+        Positions then = backup.positionsOf(group);
+        for (String stream : new Wiring(cluster.config()).outputsOf(group)) {
+            long savedId = then.output(stream).last().id();
+            long lastId = now.output(stream).last().id();
+            if (Streams.kind(stream).equals("orders") && lastId > savedId) {
+                missing.add(stream + ": " + Wiring.range(savedId, lastId) + ", which are orders, cancels and amends");
+            }
+        }
+        for (Plan.Tail tail : tails) {
+            long lastId = now.output(tail.stream()).last().id();
+            if (lastId > tail.position().id()) {
+                missing.add(tail.stream() + ": " + Wiring.range(tail.position().id(), lastId) + ", which " + group
+                        + " could not publish");
+            }
+        }
+    }
+
+    private Position compare(Manifest.Published stream, Remains remains) throws IOException {
         String name = stream.name();
         BusCall.Cursors bus = describe(name);
         Map<String, Long> readers = new TreeMap<>();
         bus.consumers().forEach(cursor -> readers.put(cursor.consumer(), cursor.id()));
         ledgers.forEach((ledger, cursors) ->
-                readers.merge(NodeConfig.LEDGER, cursors.received(name).id(), Math::max));
+                readers.merge(Ledgers.cursorOf(ledger), cursors.received(name).id(), Math::max));
         long tailId = bus.tail().id();
         long seenId = Math.max(
                 stream.last().id(),
@@ -145,7 +201,9 @@ public final class Planner {
             throw new KestrelException("the bus has lost " + Wiring.range(tailId, seenId) + " of " + name
                     + ", so it cannot prove what was published. Stop every node, and add --bus-lost.");
         }
-        if (tailId > stream.last().id()) {
+        if (tailId > stream.last().id() && Streams.kind(name).equals("changes")) {
+            missing.addAll(remains.changes(name, stream.last().id(), tailId));
+        } else if (tailId > stream.last().id()) {
             missing.add(name + ": " + Wiring.range(stream.last().id(), tailId) + ", of which the bus "
                     + (bus.trimmed().id() < tailId
                             ? "still holds "

@@ -2,23 +2,21 @@ package io.kestrel.operations.recovery;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
-import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
-import io.kestrel.ledger.Backfill;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Creation;
+import io.kestrel.operations.DataDisks;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.Scratchpad;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.Epoch;
-import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Settings;
 import io.kestrel.replication.Transplant;
@@ -29,12 +27,12 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 
 /** Carries out a plan for the nodes on this machine. It deletes nothing, and may be run again if it is interrupted. */
 public final class Restorer {
@@ -51,37 +49,39 @@ public final class Restorer {
     }
 
     public void apply(Cluster old) throws IOException {
-        requireSameGroups(old.config(), backup);
+        requireGroupsOf(backup, old.config());
         if (!plan.cluster().equals(old.config().id())
                 || plan.backupTimeMs() != backup.manifest().timeMs()) {
             throw new IllegalArgumentException("the plan is for another backup");
         }
-        if (plan.generation() < old.config().generation()) {
-            throw new IllegalArgumentException("the plan is for generation " + plan.generation()
-                    + ", and the cluster is in " + old.config().generation());
-        }
+        GenerationRecord generations = new GenerationRecord(old.file());
+        generations.requireUnspent(plan);
         List<NodeConfig> nodes = stoppedNodes(old);
+        LedgerRestorer ledgers = new LedgerRestorer(old, backup, report);
+        ledgers.requireUnspent(plan);
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
-        DurableFiles.write(old.file(), ClusterEdits.withGeneration(Files.readString(old.file()), plan.generation()));
+        generations.reserve(plan);
         ClusterConfig config = ClusterFile.read(old.file());
         for (NodeConfig node : nodes) {
             if (node.isReplica()) {
                 restoreReplica(config, node);
-            } else if (node.group().equals(NodeConfig.LEDGER)) {
-                restoreLedger(node);
             }
         }
         if (plan.busLost()) {
+            ledgers.restoreAndJump(plan);
             export(old.file().resolveSibling(SET_ASIDE + plan.generation()));
+        } else {
+            ledgers.restore();
         }
     }
 
-    static void requireSameGroups(ClusterConfig config, Backup backup) {
+    /** Groups that were added after the backup start empty. */
+    static void requireGroupsOf(Backup backup, ClusterConfig config) {
         backup.requireOf(config);
         List<String> groups = new Wiring(config).groups();
-        if (!groups.equals(backup.manifest().groups())) {
+        if (!groups.containsAll(backup.manifest().groups())) {
             throw new IllegalArgumentException("the backup has the groups "
-                    + backup.manifest().groups() + ", but the cluster's file has " + groups);
+                    + backup.manifest().groups() + ", but the cluster's file has only " + groups);
         }
     }
 
@@ -100,6 +100,7 @@ public final class Restorer {
                             + " is already running. If it has been restored, set generation = " + plan.generation()
                             + " in " + cluster.file() + " and start " + node.name() + " on an empty folder");
                 }
+                DataDisks.requireFit(cluster.file(), node);
                 nodes.add(node);
             }
         }
@@ -126,17 +127,25 @@ public final class Restorer {
             if (bus) {
                 Node.format(config, node.name(), disk, witness);
             } else {
-                try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), node.group()))) {
-                    Transplant.found(
-                            settings,
-                            disk,
-                            witness,
-                            snapshot,
-                            image -> withNewHead(image, new Wiring(config), node.group()));
-                }
+                found(settings, disk, witness, new Wiring(config));
             }
         }
-        report.accept((bus ? "formatted " : "restored ") + node.name() + "; what its folder held is in " + aside);
+        report.accept((backup.manifest().groups().contains(node.group()) ? "restored " : "formatted ") + node.name()
+                + "; what its folder held is in " + aside);
+    }
+
+    /** A group that is younger than the backup gets no state, and borrows only its place in the log from another. */
+    private void found(Settings settings, Disk disk, Scratchpad witness, Wiring wiring) throws IOException {
+        String group = settings.group();
+        boolean saved = backup.manifest().groups().contains(group);
+        DirectBuffer head = Writer.copyOf(Positions.ENVELOPE.seal(newHead(wiring, group)));
+        try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), saved ? group : "oms-1"))) {
+            Transplant.found(settings, disk, witness, snapshot, image -> {
+                Positions.ENVELOPE.read(image);
+                return new SequenceInputStream(
+                        new ByteArrayInputStream(head.byteArray()), saved ? image : InputStream.nullInputStream());
+            });
+        }
     }
 
     /** The ballot moves first, so that a half-emptied folder never passes for a member. */
@@ -154,10 +163,10 @@ public final class Restorer {
     }
 
     /** At the backup's moment nothing was between the groups, so both ends of each stream can move together. */
-    private InputStream withNewHead(InputStream image, Wiring wiring, String group) throws IOException {
+    private Positions newHead(Wiring wiring, String group) throws IOException {
         Epoch fence = new Epoch(plan.cluster(), plan.generation(), 0);
-        Positions old = Positions.ENVELOPE.read(image);
-        Positions head = new Positions(
+        Positions old = backup.positionsOf(group);
+        return new Positions(
                 wiring.inputsOf(group).stream()
                         .map(stream -> new NodeStatus.Input(stream, plan.startOf(stream), fence, 0))
                         .toList(),
@@ -169,40 +178,6 @@ public final class Restorer {
                         .toList(),
                 old.revoked(),
                 plan.generation());
-        return new SequenceInputStream(
-                new ByteArrayInputStream(
-                        Writer.copyOf(Positions.ENVELOPE.seal(head)).byteArray()),
-                image);
-    }
-
-    private void restoreLedger(NodeConfig ledger) throws IOException {
-        for (Manifest.Published stream : backup.manifest().streams()) {
-            if (Streams.kind(stream.name()).equals("trades")) {
-                try (Backfill database = new Backfill(ledger, plan.cluster(), Streams.source(stream.name()))) {
-                    long postedId = database.cursor().id();
-                    database.skipTo(stream.after());
-                    backup.read(stream, database::post);
-                    database.skipTo(plan.startOf(stream.name()));
-                    describeLedger(ledger.name() + ", " + stream.name() + ": ", stream, postedId);
-                } catch (SQLException e) {
-                    throw new KestrelException(ledger.name() + "'s database: " + e.getMessage(), e);
-                }
-            }
-        }
-    }
-
-    private void describeLedger(String prefix, Manifest.Published stream, long postedId) {
-        long afterId = stream.after().id();
-        long lastId = stream.last().id();
-        if (postedId < afterId) {
-            report.accept(prefix + "its database has lost " + Wiring.range(postedId, afterId)
-                    + ", which are older than the backup's messages");
-        }
-        if (Math.max(postedId, afterId) < lastId) {
-            report.accept(prefix + "posted " + Wiring.range(Math.max(postedId, afterId), lastId) + " from the backup");
-        } else if (postedId > lastId && !Generations.isStart(postedId)) {
-            report.accept(prefix + "it holds " + Wiring.range(lastId, postedId) + ", which the restored balances lack");
-        }
     }
 
     /** The new bus will not have these, and other consumers may not have read them. */

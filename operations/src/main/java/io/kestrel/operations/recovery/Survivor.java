@@ -18,6 +18,7 @@ import io.kestrel.stream.Rehearsal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +40,9 @@ public final class Survivor {
     /** What others hold, by the name to give in a message. */
     private final Map<String, Positions> others = new TreeMap<>();
 
+    /** The tail of the group's changes, if they were published further than the member has them. */
+    private List<NodeStatus.Input> givenUp = List.of();
+
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
         this.cluster = cluster;
         this.name = name;
@@ -49,6 +53,14 @@ public final class Survivor {
 
     public void admit() throws IOException {
         examine();
+        if (!givenUp.isEmpty()) {
+            // Any member that runs may be the first to lead.
+            for (NodeState member : cluster.status().group(group)) {
+                if (member.replica() != null || member.name().equals(name)) {
+                    cluster.node(member.name()).control(call -> new NodeMessage.GoOnFrom(call, givenUp), CALL);
+                }
+            }
+        }
         cluster.replica(name).control(NodeMessage.ForceAdmission::new, CALL);
         report.accept(name + " is admitted");
     }
@@ -69,6 +81,7 @@ public final class Survivor {
             askOthers(status);
             Positions own = requireNothingMissing();
             if (Streams.kind(group).equals("oms")) {
+                lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
                 describeUnseenLoss(status, own);
             }
         }
@@ -92,7 +105,23 @@ public final class Survivor {
         }
     }
 
-    /** Transfers, logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
+    /** No other group acts on a change, so the member can go on without it, from the published tail and a new opening. */
+    private List<String> lostChanges(Positions own) throws IOException {
+        String stream = Streams.changes(Streams.source(group));
+        long heldId = own.output(stream).last().id();
+        givenUp = others.values().stream()
+                .flatMap(other -> other.inputs().stream())
+                .filter(input -> input.name().equals(stream) && input.tail().id() > heldId)
+                .max(Comparator.comparingLong(input -> input.tail().id()))
+                .stream()
+                .toList();
+        return givenUp.isEmpty()
+                ? List.of()
+                : new Remains(cluster, false)
+                        .changes(stream, heldId, givenUp.get(0).tail().id());
+    }
+
+    /** Logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
     private void describeUnseenLoss(ClusterStatus status, Positions own) {
         String reports = Streams.reports(Streams.source(group));
         long heldId = own.output(reports).last().id();
@@ -109,11 +138,11 @@ public final class Survivor {
         }
         report.accept(
                 "CANNOT BE KNOWN: whether " + name
-                        + " has the last deposits, withdrawals, halts, limits, revocations, logons, refusals and FIX sequence numbers, which no other group sees. Afterwards compare \"kestrel history\" with your own records and repeat what is missing; a transfer is safe to repeat under its ID. A trader that holds lost reports will be told so.");
+                        + " has the last logons, refusals and FIX sequence numbers, which no other group sees, and any transfer, revocation or other change that the lost members had yet to publish. Afterwards compare \"kestrel history\" with your own records and repeat what is missing; a transfer is safe to repeat under its ID. A trader that holds lost reports will be told so.");
     }
 
     /** Returns where its log leads. */
-    private Positions requireNothingMissing() {
+    private Positions requireNothingMissing() throws IOException {
         List<NodeStatus.Input> tails = others.values().stream()
                 .flatMap(other -> other.inputs().stream())
                 .filter(input -> wiring.outputsOf(group).contains(input.name()))
@@ -124,7 +153,7 @@ public final class Survivor {
             for (String stream : wiring.outputsOf(group)) {
                 long producedId = own.positions().output(stream).last().id();
                 long receivedId = theirs.received(stream).id();
-                if (receivedId > producedId) {
+                if (receivedId > producedId && !Streams.kind(stream).equals("changes")) {
                     missing.add(stream + ": " + Wiring.range(producedId, receivedId) + ", which " + other
                             + " has received");
                 }
@@ -143,11 +172,13 @@ public final class Survivor {
                             + " has through ID " + input.tail().id()));
         });
         if (!missing.isEmpty()) {
+            missing.addAll(Streams.kind(group).equals("oms") ? lostChanges(own.positions()) : List.of());
             throw new KestrelException(name + " lacks committed entries:\n  " + String.join("\n  ", missing)
                     + "\nIt is not admitted, because it would give those IDs to other messages. Try another member of "
                     + group + ", or restore the cluster from a backup.");
         }
-        report.accept(name + " holds all that " + String.join(", ", others.keySet()) + " have had from " + group);
+        report.accept(name + " holds every order, result and trade that " + String.join(", ", others.keySet())
+                + " have had from " + group);
         return own.positions();
     }
 

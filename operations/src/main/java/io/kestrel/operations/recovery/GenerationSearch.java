@@ -1,0 +1,89 @@
+package io.kestrel.operations.recovery;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.NodeProcess;
+import io.kestrel.platform.real.FileDisk;
+import io.kestrel.protocol.Generations;
+import io.kestrel.replication.Transplant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Finds a generation that was never used. Files, backups and ledgers may be old copies, so they only rule numbers out.
+ * Proof that no higher one has run comes from what every generation must have touched: the bus's fences, or a majority
+ * of one group's data folders.
+ */
+final class GenerationSearch {
+    private final Cluster cluster;
+    private long highest;
+    private boolean proven;
+
+    /** The order-management and matching nodes must be stopped. */
+    GenerationSearch(Cluster cluster, Backup backup) throws IOException {
+        this.cluster = cluster;
+        highest = Math.max(
+                new GenerationRecord(cluster.file()).highest(),
+                backup.manifest().generation());
+        Map<String, Integer> foldersByGroup = new HashMap<>();
+        for (NodeProcess process : cluster.localProcesses()) {
+            NodeConfig node = process.node();
+            long generation = node.isReplica() && !Planner.outlivesRestore(node) ? ofFolder(cluster, node) : 0;
+            highest = Math.max(highest, generation);
+            // A folder that is older than the backup has certainly missed a restore.
+            if (generation >= backup.manifest().generation()) {
+                foldersByGroup.merge(node.group(), 1, Integer::sum);
+            }
+        }
+        proven = foldersByGroup.entrySet().stream()
+                .anyMatch(group -> 2 * group.getValue()
+                        > cluster.config().members(group.getKey()).size());
+    }
+
+    /** The generation that a stopped node's folder is stamped with, or 0 if it holds no member of this cluster. */
+    static long ofFolder(Cluster cluster, NodeConfig node) throws IOException {
+        if (!Files.exists(node.dataDir().resolve(Transplant.MEMBERSHIP_FILE))) {
+            return 0;
+        }
+        try (FileDisk disk = FileDisk.lock(node.dataDir())) {
+            Matcher stamp = Pattern.compile(Pattern.quote(cluster.config().id()) + "(?:, generation ([0-9]{1,3}))?$")
+                    .matcher(Transplant.ownerOf(disk));
+            return !stamp.find() ? 0 : stamp.group(1) == null ? 1 : Long.parseLong(stamp.group(1));
+        }
+    }
+
+    /** An ID that has been published, or that a stream has jumped to. */
+    void onId(long id) {
+        highest = Math.max(highest, Generations.of(id));
+    }
+
+    /** The newest generation that has fenced the bus, or 0 if the bus is new. */
+    void onFence(long generation) {
+        highest = Math.max(highest, generation);
+        proven |= generation > 0;
+    }
+
+    /** {@code stated} is one that the operator knows to be above all that were used, or 0. */
+    long unused(long stated) {
+        if (!proven && stated <= highest) {
+            throw new KestrelException((stated == 0
+                            ? "nothing here proves which generations have been used"
+                            : "generation " + stated + " has been used")
+                    + ". The highest that this machine knows of is " + highest + ", but " + cluster.file()
+                    + " may be older than the last restore, and a generation that is used twice gives published IDs to"
+                    + " other messages. Look at \"generation\" in the cluster's file on every host, and at the last ID"
+                    + " that a consumer has read (generation G follows (G - 1) x 2^48). Then add --generation N, with N"
+                    + " above them all. Nothing was changed.");
+        }
+        long next = Math.max(stated, highest + 1);
+        if (next > Generations.LAST) {
+            throw new IllegalArgumentException("a cluster has at most " + Generations.LAST + " generations");
+        }
+        return next;
+    }
+}
