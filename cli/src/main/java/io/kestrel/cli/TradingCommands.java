@@ -51,19 +51,14 @@ final class TradingCommands {
         }
     }
 
-    @Command(name = "clear-alarm", description = "End the alarm for results that contradicted a group's orders.")
+    @Command(name = "clear-alarm", description = "End the alarms for contradicted orders and retired instruments.")
     static final class ClearAlarm extends ClusterCommand {
         @Override
         void run(Cluster cluster) {
-            long cleared = 0;
             for (OmsClient group : cluster.venue().groups()) {
-                long strays = group.venue().strayResults();
-                if (strays > 0) {
-                    group.change(new OmsChange.ClearAlarm(strays));
-                    cleared += strays;
-                }
+                group.change(new OmsChange.ClearAlarm(group.venue().strayResults()));
             }
-            System.out.println("cleared " + cleared + " contradictions");
+            System.out.println("the alarms are cleared");
         }
     }
 

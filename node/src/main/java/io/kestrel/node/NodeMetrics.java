@@ -74,7 +74,7 @@ final class NodeMetrics {
         out.add(Metric.OPEN_ORDERS, oms.openOrders());
         out.add(Metric.STRAY_RESULTS, oms.strayResults());
         out.add(Metric.ALARM, "stray_results", oms.strayResults() > 0);
-        out.add(Metric.ALARM, "retired_listings", oms.windingDown().findAny().isPresent());
+        out.add(Metric.ALARM, "retired_listings", oms.hasUnseenRetirements());
         out.add(Metric.SKIPPED_ITEMS, oms.skippedItems());
         out.add(Metric.VENUE_PRESSURE, "0", oms.pressure(0).ordinal());
         for (int group : oms.matchingGroups()) {

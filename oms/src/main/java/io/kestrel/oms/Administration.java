@@ -108,7 +108,7 @@ final class Administration {
             refuseIf(
                     strays > clear.strayResults(),
                     "there are now " + strays + " contradictions, not " + clear.strayResults());
-            state.venue.set(Venue.STRAY_RESULTS, 0);
+            state.venue.clearAlarms();
         } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {

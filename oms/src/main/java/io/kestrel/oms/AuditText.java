@@ -62,7 +62,7 @@ final class AuditText {
             return "copy " + copy.assets().size() + " assets and "
                     + copy.listings().size() + " instruments from the first group";
         } else if (change instanceof OmsChange.ClearAlarm clear) {
-            return "clear the alarm for " + clear.strayResults() + " contradictions";
+            return "clear the alarms, with " + clear.strayResults() + " contradictions";
         } else if (change instanceof AddAccounts add) {
             AccountRange range = add.accounts();
             return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();

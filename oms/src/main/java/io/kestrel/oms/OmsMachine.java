@@ -12,7 +12,6 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.TradingState;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
@@ -24,8 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,18 +110,16 @@ public final class OmsMachine implements Machine {
             alarms.add(strayResults() + " results or receipts have contradicted its orders and moved no funds; "
                     + "run kestrel halt and kestrel verify, and kestrel clear-alarm once the balances are right");
         }
-        String retired = windingDown().limit(10).mapToObj(Integer::toString).collect(Collectors.joining(", "));
-        if (!retired.isEmpty()) {
+        if (hasUnseenRetirements()) {
             alarms.add(
-                    "retired instruments (" + retired + ") take only cancels, because their ticks and lots contradict "
-                            + "their assets' units; list each pair under an unused number, and halt the old one once its orders are gone");
+                    "the instruments that kestrel instruments shows as retired take only cancels, because their ticks "
+                            + "and lots contradict their assets' units; list each pair under an unused number, then run kestrel clear-alarm");
         }
         return alarms;
     }
 
-    /** The retired instruments that have not been halted. */
-    public IntStream windingDown() {
-        return state.venue.retired().filter(id -> state.venue.state(id) != TradingState.HALTED);
+    public boolean hasUnseenRetirements() {
+        return state.venue.hasUnseenRetirements();
     }
 
     public long skippedItems() {

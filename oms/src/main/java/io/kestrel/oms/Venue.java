@@ -26,6 +26,7 @@ final class Venue {
 
     private static final int RESTORED = 0;
     private static final int RETIRED_COUNT = 1;
+    private static final int UNSEEN_RETIREMENTS = 2;
 
     private static final TradingState[] STATES = TradingState.values();
     private static final Pressure[] PRESSURES = Pressure.values();
@@ -66,7 +67,7 @@ final class Venue {
         pressures = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
-        later = memory.since(OmsState.LAYOUT_OF_RULES_2).array(2);
+        later = memory.since(OmsState.LAYOUT_OF_RULES_2).array(3);
     }
 
     long get(int field) {
@@ -161,6 +162,15 @@ final class Venue {
                 .limit(later.get(RETIRED_COUNT));
     }
 
+    boolean hasUnseenRetirements() {
+        return hasRules2() && later.get(UNSEEN_RETIREMENTS) > 0;
+    }
+
+    void clearAlarms() {
+        set(STRAY_RESULTS, 0);
+        later.set(UNSEEN_RETIREMENTS, 0);
+    }
+
     int instrumentCount() {
         return symbols.size();
     }
@@ -191,6 +201,7 @@ final class Venue {
         if (given.retired() != isRetired(id)) {
             listings.set(id, listings.get(id) ^ RETIRED);
             later.add(RETIRED_COUNT, given.retired() ? 1 : -1);
+            later.add(UNSEEN_RETIREMENTS, given.retired() ? 1 : 0);
             setState(id, state(id) == TradingState.HALTED ? TradingState.HALTED : TradingState.CANCEL_ONLY);
         }
     }

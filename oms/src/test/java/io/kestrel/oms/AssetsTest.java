@@ -119,6 +119,7 @@ class AssetsTest {
 
         oms.apply(new OmsChange.SetRules(2));
         assertThat(listings(oms)).map(Listing::terms).containsExactly(Terms.PLAIN, new Terms(1, 1, true));
+        assertThat(oms.machine.alarms()).singleElement().asString().contains("retired take only cancels");
         assertThat(failure(oms, new OmsChange.SetTrading(12, TradingState.OPEN)))
                 .contains("is retired");
         assertThat(failure(oms, list(old(ETH_USD)))).contains("unused number, with base 12");
@@ -135,6 +136,8 @@ class AssetsTest {
                         listing.instrument().symbol() + " " + listing.terms().quoteUnits())
                 .containsExactly("BTC-USD 1", "RETIRED.12 1", "ETH-USD 10");
         assertThat(oms.venue().instruments()).isEqualTo(3);
+        oms.apply(new OmsChange.ClearAlarm(0));
+        assertThat(oms.machine.alarms()).isEmpty();
     }
 
     @Test
@@ -165,6 +168,20 @@ class AssetsTest {
 
         assertThat(assets(later)).isEqualTo(assets(first));
         assertThat(listings(later)).isEqualTo(listings(first));
+    }
+
+    @Test
+    void aContradictionIsAnAlarmUntilTheOperatorHasSeenThemAll() {
+        TestOms oms = group();
+        TestStream results = new TestStream();
+        results.begin().u8(0);
+        results.end();
+        oms.offer("results-1", results.all());
+
+        assertThat(failure(oms, new OmsChange.ClearAlarm(0))).contains("there are now 1");
+        assertThat(oms.machine.alarms()).singleElement().asString().contains("contradicted its orders");
+        oms.apply(new OmsChange.ClearAlarm(1));
+        assertThat(oms.machine.alarms()).isEmpty();
     }
 
     private static TestOms group() {

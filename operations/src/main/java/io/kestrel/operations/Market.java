@@ -9,8 +9,10 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +28,23 @@ public record Market(List<Asset> assets, List<Listed> listings) {
                 .map(listing -> new Listed(listing.instrument(), listing.terms()))
                 .toList();
         return new Market(group.assets(), listings);
+    }
+
+    /** The first asset or instrument that both have, but not alike. */
+    public Optional<String> contradiction(Market other) {
+        return firstDifferent(assets, other.assets, Asset::id)
+                .or(() -> firstDifferent(
+                        listings,
+                        other.listings,
+                        listing -> listing.instrument().id()));
+    }
+
+    private static <T> Optional<String> firstDifferent(List<T> own, List<T> others, Function<T, Integer> id) {
+        Map<Integer, T> byId = own.stream().collect(Collectors.toMap(id, item -> item));
+        return others.stream()
+                .filter(item -> !byId.getOrDefault(id.apply(item), item).equals(item))
+                .findFirst()
+                .map(item -> "one group has " + byId.get(id.apply(item)) + ", and another " + item);
     }
 
     /** Gives another group whatever it lacks of this. */

@@ -92,7 +92,7 @@ public sealed interface OmsChange {
     @Tag(11)
     record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {}
 
-    /** Ends the alarm for results that contradicted the group's orders, unless there are more than the operator saw. */
+    /** Ends the group's alarms, unless more results have contradicted its orders than the operator saw. */
     @Tag(12)
     record ClearAlarm(long strayResults) implements OmsChange {}
 }

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Trade;
+import java.time.Instant;
 import java.util.Locale;
 
 /** Messages in an operator's words. Prices are ticks, and quantities lots. */
@@ -46,6 +47,11 @@ final class Wording {
                         + (report.cause == 0 ? "" : " by request " + report.cause);
             default -> label(report.kind);
         };
+    }
+
+    /** A trade from 0.1.0 has no time. */
+    static String idOf(Trade trade) {
+        return "trade " + trade.id() + (trade.timeMs == 0 ? "" : " of " + Instant.ofEpochMilli(trade.timeMs));
     }
 
     static String of(Trade trade) {
