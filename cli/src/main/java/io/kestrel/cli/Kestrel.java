@@ -68,6 +68,7 @@ public final class Kestrel {
             TradingCommands.StopAccount.class,
             TradingCommands.ResumeAccount.class,
             TradingCommands.Limits.class,
+            CapacityCommand.class,
             // Access
             KeyCommands.Issue.class,
             KeyCommands.Revoke.class,
