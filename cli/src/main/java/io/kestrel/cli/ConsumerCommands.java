@@ -1,6 +1,6 @@
 package io.kestrel.cli;
 
-import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Setup;
 import io.kestrel.protocol.BusCall;
@@ -57,7 +57,7 @@ final class ConsumerCommands {
             if (Setup.consumers(cluster.config()).contains(new BusCall.Register(stream, name))) {
                 throw new IllegalArgumentException(name + " is part of this cluster, and would lose messages of "
                         + stream
-                        + (name.equals(NodeConfig.LEDGER) ? "; first remove the ledger from " + cluster.file() : ""));
+                        + (Ledgers.isCursor(name) ? "; first remove the ledger from " + cluster.file() : ""));
             }
             BusCall.Cursors before = send(cluster, new BusCall.Describe(stream));
             if (before.consumers().stream()

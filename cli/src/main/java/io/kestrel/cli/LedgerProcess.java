@@ -3,18 +3,13 @@ package io.kestrel.cli;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.Cluster;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import java.io.IOException;
 
 /** Runs a ledger, which reads the bus as any consumer does. */
 final class LedgerProcess {
-    static final Identity KEY = new Identity(Scope.READ, NodeConfig.LEDGER, 1);
-
     private LedgerProcess() {}
 
     static void run(NodeStart start) throws IOException {

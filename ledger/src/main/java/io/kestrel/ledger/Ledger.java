@@ -104,6 +104,11 @@ public final class Ledger {
 
     public void measure(Readings out) {
         port.measure(out);
+        out.add(
+                Metric.ALARM,
+                "record_damaged",
+                postings.values().stream()
+                        .anyMatch(posting -> !posting.mender.unmended().isEmpty()));
         postings.forEach((stream, posting) -> {
             out.readyIf(posting.trouble().isEmpty());
             out.add(Metric.STREAM_RECEIVED_ID, stream, posting.cursor().id());
