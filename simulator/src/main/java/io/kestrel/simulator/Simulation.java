@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 
 /** One seed: open a random exchange, trade through random faults, heal, trade again and audit. */
 public final class Simulation {
+    private static final int KAFKA_EVERY = 8;
     private static final int MOST_UNANSWERED = 200;
 
     /**
@@ -35,7 +36,8 @@ public final class Simulation {
         Set<Situation> reached = EnumSet.noneOf(Situation.class);
         Optional<Throwable> failure = Optional.empty();
         try {
-            Exchange exchange = new Exchange(world, Shape.draw(world));
+            Shape shape = Shape.draw(world);
+            Exchange exchange = new Exchange(world, seed % KAFKA_EVERY == 0 ? shape.onKafka() : shape);
             Situation.watch(exchange, reached);
             observer.accept(exchange);
             play(exchange);
@@ -50,7 +52,9 @@ public final class Simulation {
         world.trace().event("exchange", "* " + exchange.shape());
         exchange.open();
         // Streams with small budgets refuse orders by themselves.
-        if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
+        if (exchange.kafka().isEmpty()
+                && exchange.shape().tuning().streamBudgetBytes() > 1 << 20
+                && world.chance(0.15)) {
             exchange.trade(20);
             world.pick(List.of(LoneFault.values()))
                     .play(exchange, world.pick(exchange.groups()).name(), world.pick(List.of(LoneFault.Way.values())));

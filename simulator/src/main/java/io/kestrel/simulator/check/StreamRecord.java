@@ -59,7 +59,7 @@ public final class StreamRecord {
         }
     }
 
-    void see(String witness, Block block) {
+    public void see(String witness, Block block) {
         if (!block.isIntact()) {
             throw new Violation(Rule.ONE_CONTENT_AN_ID, witness + " sent damaged " + name + " after " + block.after());
         }

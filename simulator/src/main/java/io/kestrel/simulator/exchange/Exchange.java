@@ -20,6 +20,7 @@ import io.kestrel.simulator.check.Market;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.check.Wiretap;
+import io.kestrel.simulator.kafka.SimKafka;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -52,6 +54,7 @@ public final class Exchange {
     private final List<Host> gateways = new ArrayList<>();
     private final List<OmsChange.Movement> deposits = new ArrayList<>();
     private final Wiretap wiretap;
+    private final Optional<SimKafka> kafka;
     private final Traders traders;
     private final Settlement settlement;
     private final Operator operator;
@@ -64,7 +67,7 @@ public final class Exchange {
         ClusterConfig config = shape.config("simulated");
         for (NodeConfig node : config.nodes()) {
             if (node.isReplica()) {
-                Replica replica = new Replica(world, config, node);
+                Replica replica = new Replica(world, config, node, () -> kafka().map(SimKafka::access));
                 replicas.add(replica);
                 groups.computeIfAbsent(node.group(), name -> new Group(name, new ArrayList<>()))
                         .replicas()
@@ -78,8 +81,9 @@ public final class Exchange {
             }
         }
         wiretap = new Wiretap(world, replicas.stream().collect(Collectors.toMap(Replica::host, Replica::group)));
+        kafka = shape.busGroups() == 0 ? Optional.of(new SimKafka(world, wiretap)) : Optional.empty();
         traders = new Traders(world, config);
-        settlement = new Settlement(world, config, shape.busStreams());
+        settlement = new Settlement(world, config, shape.busStreams(), kafka);
         operator = new Operator(world, config);
         watch = new ReplicaWatch(world, replicas, wiretap, settlement, shape.tuning());
     }
@@ -120,6 +124,11 @@ public final class Exchange {
         return operator;
     }
 
+    /** Empty with the built-in bus. */
+    public Optional<SimKafka> kafka() {
+        return kafka;
+    }
+
     public Wiretap wiretap() {
         return wiretap;
     }
@@ -134,9 +143,9 @@ public final class Exchange {
         replicas.forEach(replica -> replica.host().start());
         operator.host().start();
         for (String stream : shape.busStreams()) {
-            operator.register(stream, Settlement.NAME);
+            register(stream, Settlement.NAME);
             if (Streams.kind(stream).equals("results")) {
-                forEachOms(oms -> operator.register(stream, "oms-" + oms));
+                forEachOms(oms -> register(stream, "oms-" + oms));
             }
         }
         await("the consumers are registered", operator::isIdle);
@@ -259,6 +268,10 @@ public final class Exchange {
         new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
     }
 
+    private void register(String stream, String consumer) {
+        kafka.ifPresentOrElse(brokers -> brokers.register(stream, consumer), () -> operator.register(stream, consumer));
+    }
+
     private List<NodeStatus> leaders() {
         return groups.values().stream()
                 .flatMap(group -> group.leader().flatMap(Replica::status).stream())
@@ -287,6 +300,11 @@ public final class Exchange {
         long finished = inputs.stream()
                 .filter(input -> input.name().equals(stream) && input.tail().equals(output.last()))
                 .count();
+        if (kafka.isPresent()
+                && shape.busStreams().contains(stream)
+                && kafka.get().tail(stream).equals(output.last())) {
+            finished++;
+        }
         boolean settled = !shape.busStreams().contains(stream)
                 || settlement.committedId(stream) == output.last().id();
         return output.last().id() == 0 || (finished == readingGroups && settled);

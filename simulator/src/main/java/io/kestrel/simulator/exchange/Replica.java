@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.node.Node;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
+import io.kestrel.stream.BusAccess;
 import io.kestrel.stream.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a group: a production {@link Node} on a host of its own. */
@@ -26,14 +29,24 @@ public final class Replica {
     private boolean tampered;
     private boolean stopping;
 
-    Replica(World world, ClusterConfig config, NodeConfig self) {
+    Replica(World world, ClusterConfig config, NodeConfig self, Supplier<Optional<BusAccess>> kafka) {
         group = self.group();
         member = new Member(self.name(), self.address());
         host = world.addHost(self.name(), (platform, disk, witness) -> {
             node = null;
             tampered = false;
             stopping = false;
-            node = new Node(platform, config, self.name(), Keys.of(Scope.NODE, self.name()), disk, witness);
+            Key key = Keys.of(Scope.NODE, self.name());
+            node = kafka.get().isEmpty()
+                    ? new Node(platform, config, self.name(), key, disk, witness)
+                    : new Node(
+                            platform,
+                            config,
+                            self.name(),
+                            key,
+                            disk,
+                            witness,
+                            kafka.get().get());
             Node started = node;
             platform.add(nowNs -> {
                 if (stopping && started.retire()) {
