@@ -1,6 +1,7 @@
 package io.kestrel.simulator;
 
 import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.exchange.Greedy;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.LoneFault;
 import io.kestrel.simulator.fault.Nemesis;
@@ -40,17 +41,18 @@ public final class Simulation {
             Exchange exchange = new Exchange(world, seed % KAFKA_EVERY == 0 ? shape.onKafka() : shape);
             Situation.watch(exchange, reached);
             observer.accept(exchange);
-            play(exchange);
+            play(seed, exchange);
         } catch (AssertionError | RuntimeException | StackOverflowError e) {
             failure = Optional.of(e);
         }
         return new Verdict(seed, failure, reached, world.trace().hash(), world.nowNs());
     }
 
-    private static void play(Exchange exchange) {
+    private static void play(long seed, Exchange exchange) {
         World world = exchange.world();
         world.trace().event("exchange", "* " + exchange.shape());
         exchange.open();
+        Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.kafka().isEmpty()
                 && exchange.shape().tuning().streamBudgetBytes() > 1 << 20
@@ -74,6 +76,7 @@ public final class Simulation {
         }
         nemesis.heal();
         exchange.awaitTrading();
+        greedy.ifPresent(Greedy::leave);
         exchange.drainAndAudit();
     }
 }
