@@ -38,7 +38,7 @@ public final class Simulation {
         Optional<Throwable> failure = Optional.empty();
         try {
             Shape shape = Shape.draw(world);
-            Exchange exchange = new Exchange(world, seed % KAFKA_EVERY == 0 ? shape.onKafka() : shape);
+            Exchange exchange = new Exchange(world, seed % KAFKA_EVERY == KAFKA_EVERY / 2 ? shape.onKafka() : shape);
             Situation.watch(exchange, reached);
             observer.accept(exchange);
             play(seed, exchange);
