@@ -17,6 +17,7 @@
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.paritytrading.philadelphia</groupId><artifactId>philadelphia-core</artifactId><version>2.0.0</version><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

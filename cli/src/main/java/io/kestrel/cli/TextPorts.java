@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.fix.FixServer;
 import io.kestrel.gateway.session.Sessions;
+import io.kestrel.gateway.text.TextMemory;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.EventLoop;
@@ -25,13 +26,15 @@ final class TextPorts {
         if (ports.fix() == 0 && ports.webSocket() == 0) {
             return;
         }
+        TextMemory memory = TextMemory.ofHeap(Runtime.getRuntime().maxMemory());
         List<TextServer> servers = LongStream.range(0, ports.fix() == 0 ? 1 : fixLoops)
                 .mapToObj(i -> start.loop().sibling(start.node().name() + ".text." + i))
-                .map(loop -> loop.call(() -> serverOn(loop, start)))
+                .map(loop -> loop.call(() -> serverOn(loop, start, memory)))
                 .toList();
         EventLoop first = servers.get(0).loop();
         Tls tls = start.cluster().secrets().nodeTls(start.node());
         String host = start.node().address().host();
+        start.probes().add(first, memory::measure);
         first.call(() -> {
             if (ports.fix() != 0) {
                 FixServer.listen(servers, new Address(host, ports.fix()), tls);
@@ -46,12 +49,12 @@ final class TextPorts {
         });
     }
 
-    private static TextServer serverOn(EventLoop loop, NodeStart start) throws IOException {
+    private static TextServer serverOn(EventLoop loop, NodeStart start, TextMemory memory) throws IOException {
         loop.pace(PACE_NS);
         Sessions sessions = new Sessions(loop, start.config(), start.key());
         loop.add(sessions::poll);
         start.watch().onGrowth(loop, sessions::onGrowth);
         start.probes().add(loop, sessions::measure);
-        return new TextServer(loop, start.cluster().secrets().keys(), sessions);
+        return new TextServer(loop, start.cluster().secrets().keys(), sessions, memory);
     }
 }

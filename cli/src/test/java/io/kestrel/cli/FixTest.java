@@ -44,22 +44,22 @@ class FixTest extends SharedVenue {
                 Trader other = venue.trader(2)) {
             String order = "55=DEC/USD 54=1 40=2 ";
             fix.send("D", order + "11=first 44=10.00 38=10");
-            fix.expect("35=8 150=0 39=0 11=first 37=1 38=10.0 151=10.0 14=0.0 44=10.00");
+            fix.expect("35=8 150=0 39=0 11=first 37=1-1 38=10.0 151=10.0 14=0.0 44=10.00");
             other.sell(AccessCluster.DECIMAL, 200, 20, TimeInForce.IOC).get();
             fix.expect("150=F 39=1 11=first 32=2.0 31=10.00 14=2.0 151=8.0 6=10.00 851=1");
 
             fix.send("G", order + "11=smaller 41=first 44=10 38=8");
-            fix.expect("150=5 39=1 11=smaller 41=first 37=1 38=8.0 14=2.0 151=6.0");
+            fix.expect("150=5 39=1 11=smaller 41=first 37=1-1 38=8.0 14=2.0 151=6.0");
 
             other.sell(AccessCluster.DECIMAL, 230, 10, TimeInForce.GTC).get();
             fix.send("G", order + "11=higher 41=smaller 44=12 38=9");
-            fix.expect("150=5 39=1 11=higher 41=smaller 37=1 38=9.0 14=2.0 151=7.0 44=12.00");
+            fix.expect("150=5 39=1 11=higher 41=smaller 37=1-1 38=9.0 14=2.0 151=7.0 44=12.00");
             fix.expect("150=F 39=1 11=higher 32=1.0 31=11.50 14=3.0 151=6.0 6=10.50 851=2");
 
             fix.send("H", "11=first 55=DEC/USD 54=1 790=ask");
             fix.expect("150=I 39=1 11=higher 790=ask 14=3.0 151=6.0 6=10.50");
             fix.send("F", "11=stop 41=higher 55=DEC/USD 54=1");
-            fix.expect("150=4 39=4 11=stop 41=higher 37=1 38=9.0 14=3.0 151=0.0");
+            fix.expect("150=4 39=4 11=stop 41=higher 37=1-1 38=9.0 14=3.0 151=0.0");
             fix.send("F", "11=again 41=higher 55=DEC/USD 54=1");
             fix.expect("35=9 11=again 41=higher 39=4 102=0 434=1");
             assertThat(fix.rejects).isEmpty();
@@ -103,6 +103,8 @@ class FixTest extends SharedVenue {
             fix.send("q", "11=one 530=1 55=I2");
             fix.expect("35=r 11=one 531=1");
             fix.expect("150=4 11=I2");
+            fix.send("q", "11=side 530=7 54=1");
+            fix.expect("35=r 11=side 531=0 532=0");
             fix.send("q", "11=all 530=7");
             assertThat(Stream.of(fix.next(), fix.next(), fix.next()).map(message -> field(message, ClOrdID.FIELD)))
                     .containsExactlyInAnyOrder("all", "I1", "LATE");
@@ -205,8 +207,8 @@ class FixTest extends SharedVenue {
             } finally {
                 venue.cluster.up();
             }
-            fix.expect("150=5 11=b 41=a 37=1 44=2");
-            fix.expect("150=4 11=c 41=b 37=1");
+            fix.expect("150=5 11=b 41=a 37=14-1 44=2");
+            fix.expect("150=4 11=c 41=b 37=14-1");
         }
     }
 
@@ -225,10 +227,56 @@ class FixTest extends SharedVenue {
     }
 
     @Test
+    void anInitiatorThatSendsNextExpectedMsgSeqNumGetsItsMissedFills() throws Exception {
+        try (StockInitiator fix = logOn(16, "EnableNextExpectedMsgSeqNum=Y");
+                Trader seller = venue.trader(17)) {
+            fix.send("D", "11=a 55=I2 54=1 40=2 44=900 38=1");
+            fix.expect("150=0");
+            fix.session().logout();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> !fix.session().hasResponder()))
+                    .isTrue();
+            seller.sell(2, 900, 1, TimeInForce.IOC).get();
+            venue.awaitNoOrders(16);
+            fix.send("D", "11=b 55=I2 54=1 40=2 44=1 38=1");
+            fix.session().logon();
+            fix.expect("150=F 11=a 43=Y");
+            fix.expect("150=0 11=b");
+            assertThat(fix.rejects).isEmpty();
+        }
+    }
+
+    @Test
+    void aLongHistoryOutlivesTheConnection() throws Exception {
+        try (StockInitiator fix = logOn(18)) {
+            for (int order = 0; order < 1_500; order++) {
+                fix.send("D", "55=I1 54=1 40=2 44=1 38=1 59=3 11=" + order);
+            }
+            List<String> execIds = new ArrayList<>();
+            for (int report = 0; report < 3_000; report++) {
+                execIds.add(field(fix.next(), ExecID.FIELD));
+            }
+            fix.session().logout();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> !fix.session().hasResponder()))
+                    .isTrue();
+            fix.session().setNextTargetMsgSeqNum(1);
+            fix.session().logon();
+
+            int oldest = execIds.indexOf(field(fix.expect("43=Y"), ExecID.FIELD));
+            assertThat(oldest).isLessThanOrEqualTo(2_000);
+            for (String execId : execIds.subList(oldest + 1, execIds.size())) {
+                fix.expect("43=Y 17=" + execId);
+            }
+            fix.send("D", "55=I1 54=1 40=2 44=1 38=1 11=0");
+            fix.expect("150=8 103=6 39=4 37=18-1");
+            assertThat(fix.rejects).isEmpty();
+        }
+    }
+
+    @Test
     void anotherClientsRequestsAndOrdersDoNotConfuseTheSession() throws Exception {
         try (StockInitiator fix = logOn(10, "ResetOnLogon=Y")) {
             fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1");
-            fix.expect("150=0 37=1");
+            fix.expect("150=0 37=10-1");
         }
         try (Trader binary = venue.trader(10)) {
             binary.cancel(1, 1).get();
@@ -236,7 +284,7 @@ class FixTest extends SharedVenue {
         try (StockInitiator fix = logOn(10, "ResetOnLogon=Y")) {
             while (!field(fix.expect("11=a"), ExecType.FIELD).equals("4")) {}
             fix.send("D", "11=b 55=I1 54=1 40=2 44=1 38=1");
-            fix.expect("150=0 11=b 37=3");
+            fix.expect("150=0 11=b 37=10-3");
         }
     }
 

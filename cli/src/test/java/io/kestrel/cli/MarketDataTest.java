@@ -9,6 +9,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TimeInForce;
 import java.util.ArrayList;
@@ -36,13 +37,16 @@ final class MarketDataTest extends SharedVenue {
                             "{'type':'book_snapshot','update':0,'first':true,'more':false,'levels':[{'side':'sell','price':'9.95','quantity':'0.7'}]}");
             buyer.buy(AccessCluster.DECIMAL, 200, 3, TimeInForce.IOC).get();
             JsonNode update = json.expect("{'type':'book_update'}");
-            assertThat(update.toString().replace('"', '\'').replaceAll("'id':\\d+,", ""))
+            assertThat(update.toString()
+                            .replace('"', '\'')
+                            .replaceAll("'id':\\d+,|,'time_ms':\\d+,'trade_id':'1-1-\\d+'", ""))
                     .isEqualTo(
                             "{'type':'book_update','symbol':'DEC/USD','update':1,'levels':[{'side':'sell','price':'9.95','quantity':'0.4'}],'trades':[{'side':'buy','price':'9.95','quantity':'0.3'}]}");
             assertThat(venue.processes.ok("book DEC/USD")).containsExactly("side,price,quantity", "sell,9.95,0.4");
             long id = update.at("/trades/0/id").asLong();
             assertThat(venue.processes.ok("tail --stream book-1 --count 1 --from " + id))
-                    .endsWith(id + "," + (id - 1) + ",traded,5,sell,199,3");
+                    .endsWith(id + "," + (id - 1) + ",traded,5,sell,199,3," + update.at("/trades/0/time_ms") + ","
+                            + update.at("/trades/0/trade_id").asText());
 
             json.send("{'type':'unsubscribe','symbol':'DEC/USD'}").expect("{'type':'unsubscribed'}");
             buyer.buy(AccessCluster.DECIMAL, 200, 4, TimeInForce.IOC).get();
@@ -99,7 +103,12 @@ final class MarketDataTest extends SharedVenue {
                 Trader trader = venue.trader(10)) {
             // Long decimals fill the sockets' buffers with fewer orders.
             String unit = "0." + "0".repeat(17) + "1";
-            venue.cluster.venue().list(new Instrument(6, "LONG", unit, unit, 1));
+            venue.cluster.venue().list(new Instrument(6, "LONG", unit, unit, 1, 6, 101));
+            venue.cluster
+                    .venue()
+                    .holderOf(10)
+                    .change(new OmsChange.Transfer(
+                            "long", List.of(new OmsChange.Movement(10, 101, AccessCluster.FUNDS))));
             for (JsonTrader json : List.of(stalled, reading)) {
                 json.send("{'type':'subscribe','symbol':'LONG'}").expect("{'type':'book_snapshot'}");
             }

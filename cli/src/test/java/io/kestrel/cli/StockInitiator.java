@@ -140,8 +140,9 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
         initiator.stop(true);
     }
 
-    private static Map<Integer, String> parse(String fields) {
+    static Map<Integer, String> parse(String fields) {
         return Arrays.stream(fields.split(" "))
+                .filter(field -> !field.isEmpty())
                 .map(field -> field.split("=", 2))
                 .collect(Collectors.toMap(pair -> Integer.parseInt(pair[0]), pair -> pair[1]));
     }

@@ -35,12 +35,41 @@ class WebSocketTest extends SharedVenue {
                     .isEqualTo("0.05");
             assertThat(json.send("{'type':'get_balances'}")
                             .expect("{'type':'balances'}")
-                            .at("/balances/0/frozen")
+                            .at("/balances/6/frozen")
                             .asText())
                     .isEqualTo("3000");
             json.send("{'type':'cancel_all','request':3,'symbol':'DEC/USD'}").expect("{'type':'accepted'}");
             json.expect("{'type':'cancelled','request':1,'quantity':'1.5','open':'0.0'}");
             json.send("{'type':'get_order','request':1}").expect("{'type':'order','stage':'closed'}");
+        }
+    }
+
+    @Test
+    void anAmendKeepsTheOrderAndCountsItsFills() throws Exception {
+        try (JsonTrader json = logOn(8, 1, "");
+                Trader other = venue.trader(9)) {
+            json.send("{'type':'new','request':1,'symbol':'I3','side':'buy','price':'100','quantity':'10'}")
+                    .expect("{'type':'accepted'}");
+            other.sell(3, 100, 4, TimeInForce.IOC).get();
+            json.expect("{'type':'fill'}");
+            String amend = "{'type':'amend','symbol':'I3','target':1,'price':'90','quantity':'9','request':";
+            json.send(amend + "2,'tif':'ioc'}").expect("{'type':'refused','outcome':'invalid_tif'}");
+            json.send(amend + "3}").expect("{'type':'accepted'}");
+            json.expect(
+                    "{'type':'amended','request':1,'cause':3,'price':'90','open':'5','filled':'4','average_price':'100'}");
+        }
+    }
+
+    @Test
+    void aCancelAllWithoutASymbolTakesEveryInstrumentAndAMisspeltOneNone() throws Exception {
+        try (JsonTrader json = logOn(10, 1, "")) {
+            json.send(order(1, "I1", "1")).expect("{'type':'accepted'}");
+            json.send(order(2, "I2", "1")).expect("{'type':'accepted'}");
+            json.send("{'type':'cancel_all','request':3,'symbol':'NONE'}")
+                    .expect("{'type':'refused','outcome':'unknown_instrument'}");
+            assertThat(venue.orders(10).orders()).hasSize(2);
+            json.send("{'type':'cancel_all','request':4}");
+            venue.awaitNoOrders(10);
         }
     }
 
@@ -119,26 +148,25 @@ class WebSocketTest extends SharedVenue {
     }
 
     @Test
+    void aRevokedKeyHearsNothingOnAnyConnectionThatSharedItsToken() throws Exception {
+        String logon = "{'type':'logon','heartbeat_ms':300000,'client':7,'attempt':1,'key':'"
+                + Keys.format(venue.cluster.tradeKey(12)) + "'}";
+        try (JsonTrader first = new JsonTrader(http, url(1))) {
+            first.send(logon).expect("{'type':'logged_on'}");
+            first.send("{'type':'subscribe','symbol':'I4'}").expect("{'type':'book_snapshot'}");
+            try (JsonTrader twin = new JsonTrader(http, url(2))) {
+                twin.send(logon).expect("{}");
+            }
+            venue.revoke(12);
+            first.expect("{'type':'closed','retry':false}");
+        }
+    }
+
+    @Test
     void theExampleTradesThroughALeadersAndAGatewaysDeath() throws Exception {
-        // Older releases have no WebSocket. In CI that is a failure.
-        assumeTrue(
-                System.getenv("CI") != null
-                        || new ProcessBuilder("sh", "-c", "node --experimental-websocket -e WebSocket")
-                                        .start()
-                                        .waitFor()
-                                == 0,
-                "needs Node.js 20.10");
-        ProcessBuilder example = new ProcessBuilder(
-                Programs.find("node").toString(),
-                "--experimental-websocket",
-                "../examples/trade.mjs",
-                "I2",
-                "400",
-                url(1),
-                url(2));
-        example.environment().put("KESTREL_KEY", Keys.format(venue.cluster.tradeKey(7)));
+        ProcessBuilder example = example(venue, 7, 400, url(1), url(2));
         String leader = venue.processes.leaderOf("oms-1");
-        Process node = example.redirectErrorStream(true).start();
+        Process node = example.start();
         List<String> lines = new ArrayList<>();
         try (BufferedReader output = node.inputReader()) {
             for (String line = output.readLine(); line != null; line = output.readLine()) {
@@ -159,6 +187,26 @@ class WebSocketTest extends SharedVenue {
                 .filteredOn(line -> line.contains("\"accepted\""))
                 .hasSize(400);
         assertThat(venue.orders(7).orders()).hasSize(400);
+    }
+
+    static ProcessBuilder example(AccessCluster venue, int account, int orders, String... urls) throws Exception {
+        // Older releases have no WebSocket. In CI that is a failure.
+        assumeTrue(
+                System.getenv("CI") != null
+                        || new ProcessBuilder("sh", "-c", "node --experimental-websocket -e WebSocket")
+                                        .start()
+                                        .waitFor()
+                                == 0,
+                "needs Node.js 20.10");
+        ProcessBuilder example = new ProcessBuilder(
+                Programs.find("node").toString(),
+                "--experimental-websocket",
+                "../examples/trade.mjs",
+                "I2",
+                "" + orders);
+        example.command().addAll(List.of(urls));
+        example.environment().put("KESTREL_KEY", Keys.format(venue.cluster.tradeKey(account)));
+        return example.redirectErrorStream(true);
     }
 
     private static String order(int request, String symbol, String price) {

@@ -19,6 +19,7 @@ import quickfix.Message;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.MsgType;
+import quickfix.field.NextExpectedMsgSeqNum;
 import quickfix.field.TestReqID;
 
 /** A FIX session between the loading of its notebook and the end of its connection. */
@@ -32,12 +33,17 @@ final class Conversation extends ApplicationAdapter {
     private static final String PROBE = "confirm-";
     private static final long PROBE_NS = 1_000_000_000;
     private static final int PROBE_MESSAGES = 2_048;
+    /** A probe follows each quarter of the room for reports, at about this many bytes of room a message. */
+    private static final int ROOM_PER_PROBED_MESSAGE = 4 << 10;
+
     private static final int HELD_BYTES = 1 << 20;
+    private static final int MAX_CREDIT = 10_000;
 
     final SessionStore store;
     final Outbox outbox;
 
     private final Notebook notebook;
+    private final SessionRoom room;
     private final Tickets tickets;
     private final Executions executions;
     private final OrderEntry entry;
@@ -48,21 +54,30 @@ final class Conversation extends ApplicationAdapter {
     private @Nullable Engine engine;
     private long probedIndex;
     private long probedNs;
+    private int credit;
+    /** Every stored message from this index on has been sent on this connection. */
+    private long sentFromIndex;
+    /** The last message before the trader's Logout, or zero. */
+    private long logoutIndex;
 
     Conversation(
             Notebook notebook,
+            SessionRoom room,
+            long secret,
             int account,
             Listings listings,
             TraderMessage.LoggedOn loggedOn,
             long writersLastRequest) {
         this.notebook = notebook;
-        this.store = new SessionStore(notebook, new ReportCursor(loggedOn.lastReport(), loggedOn.streamId()));
+        this.store = new SessionStore(
+                notebook, room, new ReportCursor(loggedOn.lastReport(), loggedOn.streamId()), this::resend);
+        this.room = room;
         this.outbox = new Outbox(notebook);
-        this.tickets = new Tickets(notebook);
+        this.tickets = new Tickets(notebook, secret);
         Replies replies = new Replies(account, listings, store);
         this.executions = new Executions(tickets, replies);
         long lastRequest = recover(writersLastRequest, loggedOn.lastRequest());
-        this.entry = new OrderEntry(tickets, replies, lastRequest, outbox::submit, this::send);
+        this.entry = new OrderEntry(tickets, room, replies, lastRequest, outbox::submit, this::send);
     }
 
     void start(Engine started, long nowNs) {
@@ -74,12 +89,24 @@ final class Conversation extends ApplicationAdapter {
         return requireNonNull(engine);
     }
 
+    /** Returns false if the message is one of too many that lead to no request. Each request pays for one. */
+    boolean receive(String message) {
+        long before = entry.lastRequest();
+        store.answer(() -> engine().receive(message));
+        if (entry.lastRequest() == before && credit == 0) {
+            return false;
+        }
+        credit = Math.min(credit + (entry.lastRequest() == before ? -1 : 1), MAX_CREDIT);
+        return true;
+    }
+
     boolean takesMessages() {
-        return notebook.hasRoom() && outbox.heldBytes() < HELD_BYTES && !outbox.isDisconnected();
+        long limitBytes = Math.min(HELD_BYTES, room.forOpenBytes());
+        return notebook.hasRoom() && outbox.hasRoom(limitBytes) && !outbox.isDisconnected();
     }
 
     boolean takesReports() {
-        return takesMessages() && !hasChores() && store.unconfirmed() < SessionStore.MAX_UNCONFIRMED;
+        return takesMessages() && !hasChores() && store.hasRoomForReports();
     }
 
     void onReport(Report report, long streamId) {
@@ -101,15 +128,17 @@ final class Conversation extends ApplicationAdapter {
 
     void onReportsLost() {
         snapshot.clear();
-        chores.add(
-                () -> send(
-                        Replies.news(
-                                "Reports lost",
-                                "Reports that this session missed are no longer kept. The status of its orders follows; OrdStatus 3 means closed, with fills unknown.")));
+        chores.add(() -> send(Replies.news(
+                "Reports lost",
+                "Reports that this session missed are no longer kept.",
+                "The status of its orders follows.",
+                "OrdStatus 3 means closed, with fills unknown.")));
     }
 
     void onSnapshot(TraderMessage.Snapshot part) {
-        part.orders().forEach(order -> snapshot.put(order.request(), order));
+        part.orders().stream()
+                .filter(order -> tickets.unfinished(order.request()) != null)
+                .forEach(order -> snapshot.put(order.request(), order));
         if (!part.more()) {
             tickets.unfinished().headMap(part.lastRequest(), true).forEach((number, ticket) -> {
                 OmsReply.Order state = snapshot.get(number);
@@ -128,15 +157,18 @@ final class Conversation extends ApplicationAdapter {
         while (engine().isLoggedOn() && takesMessages() && hasChores()) {
             if (store.hasLeftover()) {
                 engine().sendAgain(store.takeLeftover());
-            } else {
+            } else if (store.hasRoomForReports()) {
                 chores.remove().run();
+            } else {
+                break;
             }
         }
-        boolean probeDue = nowNs - probedNs >= PROBE_NS || store.lastIndex() - probedIndex >= PROBE_MESSAGES;
-        if (store.unconfirmed() == 0) {
+        long probeMessages = Math.min(PROBE_MESSAGES, room.forOpenBytes() / ROOM_PER_PROBED_MESSAGE);
+        boolean probeDue = nowNs - probedNs >= PROBE_NS || store.lastIndex() - probedIndex >= probeMessages;
+        if (store.isAllConfirmed()) {
             probedNs = nowNs;
             probedIndex = store.lastIndex();
-        } else if (probeDue && engine().isLoggedOn()) {
+        } else if (probeDue && engine().isLoggedOn() && outbox.hasRoom(2L * HELD_BYTES)) {
             // A trader answers a test request only after every message before it.
             probedNs = nowNs;
             probedIndex = store.lastIndex();
@@ -147,12 +179,55 @@ final class Conversation extends ApplicationAdapter {
         }
     }
 
+    /** About how much of the heap it takes. */
+    long bytes() {
+        return tickets.unfinishedBytes()
+                + tickets.finished.bytes()
+                + store.unconfirmedBytes()
+                + store.confirmed.bytes()
+                + outbox.heldBytes()
+                + notebook.unsavedBytes();
+    }
+
+    /** Packs a page of messages, and gives up the history that there is no room for: messages before tickets. */
+    void tidy() {
+        store.confirmed.pack();
+        long allowedBytes = room.forHistoryBytes();
+        tickets.finished.shrinkTo(allowedBytes);
+        store.confirmed.shrinkTo(allowedBytes - tickets.finished.bytes());
+    }
+
+    /** Whether the trader has logged out, and would have every message if it read as far as the answer. */
+    boolean isConfirmedByLogout() {
+        return store.hasUnconfirmedBefore(logoutIndex + 1) && !store.hasUnconfirmedBefore(sentFromIndex);
+    }
+
+    void onLogoutRead() {
+        store.confirm(logoutIndex);
+        while (store.confirmed.pack()) {}
+    }
+
+    boolean isAllSaved() {
+        return notebook.isAllSaved();
+    }
+
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
-        String answer = message.getOptionalString(TestReqID.FIELD).orElse("");
-        if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.HEARTBEAT)
-                && answer.matches(PROBE + "[0-9]{1,18}")) {
-            store.confirm(Long.parseLong(answer.substring(PROBE.length())));
+        switch (message.getHeader().getString(MsgType.FIELD)) {
+            case MsgType.HEARTBEAT -> {
+                String answer = message.getOptionalString(TestReqID.FIELD).orElse("");
+                if (answer.matches(PROBE + "[0-9]{1,18}")) {
+                    store.confirm(Long.parseLong(answer.substring(PROBE.length())));
+                }
+            }
+            case MsgType.LOGON -> {
+                sentFromIndex = store.lastIndex() + 1;
+                if (message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
+                    store.confirm(store.indexOf(message.getInt(NextExpectedMsgSeqNum.FIELD)) - 1);
+                }
+            }
+            case MsgType.LOGOUT -> logoutIndex = store.lastIndex();
+            default -> {}
         }
     }
 
@@ -181,6 +256,13 @@ final class Conversation extends ApplicationAdapter {
             }
         }
         return lastRequest;
+    }
+
+    private void resend(int first, int last) {
+        outbox.send(new Resend(store, engine(), first, last));
+        if (store.indexOf(last) + 1 >= sentFromIndex) {
+            sentFromIndex = Math.min(sentFromIndex, store.indexOf(first));
+        }
     }
 
     private boolean hasChores() {

@@ -20,11 +20,19 @@ import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.SystemTime;
+import quickfix.field.BeginString;
+import quickfix.field.GapFillFlag;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
+import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.SenderCompID;
+import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
 
 /**
@@ -33,19 +41,25 @@ import quickfix.field.TargetCompID;
  */
 final class Engine {
     /** The library queues, without a limit, messages that come before their turn. */
-    private static final int QUEUED_SEQUENCES = 256;
+    private static final int QUEUED_SEQUENCES = 16;
 
     private final Session session;
+    private final String logon;
     private int farSequence;
     private int farRequests;
 
     /** The first one reads the data dictionary, which takes too long for the loop. */
     Engine(String logon, long token, MessageStore store, Application application, Responder responder)
             throws ConfigError {
+        this.logon = logon;
         SessionSettings settings = new SessionSettings();
         settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
         settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
+        // An initiator that does not send the field would not take it for a ResendRequest either.
+        settings.setBool(
+                Session.SETTING_ENABLE_NEXT_EXPECTED_MSG_SEQ_NUM,
+                !field(logon, NextExpectedMsgSeqNum.FIELD).isEmpty());
         // The library keeps a static map of sessions, and an account's old connection may still be in it.
         SessionID id = new SessionID(
                 FixVersions.BEGINSTRING_FIX44,
@@ -62,6 +76,18 @@ final class Engine {
     /** A field of a message that has not been parsed, or empty. */
     static String field(String message, int tag) {
         return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+    }
+
+    /** A session message to the sender of this logon, which does not go through the library. */
+    static Message sessionMessage(String type, String logon, int sequence) {
+        Message message = Replies.message(type);
+        Message.Header header = message.getHeader();
+        header.setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+        header.setString(SenderCompID.FIELD, field(logon, TargetCompID.FIELD));
+        header.setString(TargetCompID.FIELD, field(logon, SenderCompID.FIELD));
+        header.setInt(MsgSeqNum.FIELD, sequence);
+        header.setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
+        return message;
     }
 
     void receive(String text) {
@@ -88,13 +114,22 @@ final class Engine {
 
     /** Sends a stored message again under a new sequence number. */
     void sendAgain(String stored) {
-        try {
-            Message message = MessageUtils.parse(session, stored);
-            message.getHeader().setBoolean(PossResend.FIELD, true);
-            session.send(message);
-        } catch (InvalidMessage e) {
-            throw new IllegalStateException("a stored FIX message does not parse", e);
-        }
+        Message message = parse(stored);
+        message.getHeader().setBoolean(PossResend.FIELD, true);
+        session.send(message);
+    }
+
+    /** A stored message as it is resent under its own sequence number. */
+    String asDuplicate(String stored) {
+        return asDuplicate(parse(stored));
+    }
+
+    /** Stands for the messages from {@code first} to just before {@code end}. */
+    String gapFill(int first, int end) {
+        Message reset = sessionMessage(MsgType.SEQUENCE_RESET, logon, first);
+        reset.setBoolean(GapFillFlag.FIELD, true);
+        reset.setInt(NewSeqNo.FIELD, end);
+        return asDuplicate(reset);
     }
 
     void sendTestRequest(String id) {
@@ -120,6 +155,24 @@ final class Engine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private Message parse(String stored) {
+        try {
+            return MessageUtils.parse(session, stored);
+        } catch (InvalidMessage e) {
+            throw new IllegalStateException("a stored FIX message does not parse", e);
+        }
+    }
+
+    private static String asDuplicate(Message message) {
+        Message.Header header = message.getHeader();
+        header.setBoolean(PossDupFlag.FIELD, true);
+        header.setString(
+                OrigSendingTime.FIELD,
+                header.getOptionalString(SendingTime.FIELD).orElseThrow());
+        header.setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
+        return message.toString();
     }
 
     /** One message far ahead is enough to start a resend, which is open-ended and so brings the others again. */

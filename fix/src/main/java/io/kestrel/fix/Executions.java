@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.CxlRejReason;
+import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecType;
 import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
@@ -16,6 +17,7 @@ import quickfix.field.LastQty;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.SecondaryExecID;
 
 /**
  * Turns numbered reports into messages, and keeps the tickets up to date. Whether a report gives a message depends only
@@ -28,11 +30,11 @@ record Executions(Tickets tickets, Replies replies) {
         Ticket ticket = tickets.unfinished(report.request);
         return switch (report.kind) {
             case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
-            case REFUSED -> ticket == null ? null : refuse(ticket, report.outcome, report.number);
+            case REFUSED -> ticket == null ? null : refuse(ticket, report);
             case MISSED -> ticket == null ? null : onMissed(ticket, report);
             case FILL -> onFill(report);
             case CANCELLED -> onCancelled(report);
-            case REDUCED -> onReduced(report);
+            case REDUCED, AMENDED -> onAmended(report);
             default -> throw new IllegalStateException("a FIX session never resends, but was sent " + report);
         };
     }
@@ -45,8 +47,8 @@ record Executions(Tickets tickets, Replies replies) {
             return Replies.because(replies.execution(ticket, ExecType.REJECTED), OrdRejReason.OTHER, text);
         }
         return ticket.request.action == Action.CANCEL_ALL
-                ? Replies.massCancelReport(ticket, text)
-                : Replies.cancelReject(ticket, tickets.orderOf(ticket), CxlRejReason.OTHER, text);
+                ? replies.massCancelReject(ticket, Replies.MASS_CANCEL_REFUSED, text)
+                : replies.cancelReject(ticket, tickets.orderOf(ticket), CxlRejReason.OTHER, text);
     }
 
     /** Brings a ticket up to date after lost reports. {@code state} is its open order, if it has one. */
@@ -57,6 +59,13 @@ record Executions(Tickets tickets, Replies replies) {
                 ticket.enter(tickets.get(ticket.request.target));
             }
             ticket.update(state);
+            Ticket replace = tickets.unfinished(ticket.amendment);
+            if (replace != null
+                    && replace.request.action == Action.AMEND
+                    && replace.request.price == state.price()
+                    && replace.request.quantity == state.open() + state.filled()) {
+                tickets.rename(ticket, replace);
+            }
         } else {
             ticket.end(OrdStatus.DONE_FOR_DAY);
         }
@@ -72,16 +81,16 @@ record Executions(Tickets tickets, Replies replies) {
         }
         tickets.put(ticket);
         return switch (ticket.request.action) {
-            case NEW -> replies.execution(ticket, ExecType.NEW, report.number);
-            case CANCEL_ALL -> ticket.moreParts ? null : Replies.massCancelReport(ticket, "");
+            case NEW -> replies.execution(ticket, ExecType.NEW, report);
+            case CANCEL_ALL -> ticket.moreParts ? null : Replies.at(report, replies.massCancelReport(ticket));
             case CANCEL, REDUCE, REPLACE, AMEND -> null;
         };
     }
 
-    private Message refuse(Ticket ticket, Outcome outcome, long report) {
-
+    private Message refuse(Ticket ticket, Report report) {
+        Outcome outcome = report.outcome;
         if (ticket.request.hasTarget()) {
-            return reject(ticket, CxlRejReason.OTHER, outcome.label());
+            return reject(ticket, report, CxlRejReason.OTHER, outcome.label());
         }
         ticket.end(OrdStatus.REJECTED);
         tickets.put(ticket);
@@ -89,36 +98,38 @@ record Executions(Tickets tickets, Replies replies) {
             return Replies.because(
                     replies.execution(ticket, ExecType.REJECTED, report), reasonFor(outcome), outcome.label());
         }
-        String symbol = replies.listings().of(ticket.request.instrument).symbol();
-        return Replies.massCancelReport(ticket, symbol + ": " + outcome.label());
+        return Replies.at(report, replies.massCancelReject(ticket, Replies.MASS_CANCEL_REFUSED, outcome.label()));
     }
 
     private Message onMissed(Ticket ticket, Report report) {
         if (!ticket.isOrder()) {
-            return reject(ticket, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
+            return reject(ticket, report, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
         }
         // A replace that was wrongly taken for the cause of its target's end.
         ticket.end(OrdStatus.CANCELED);
         tickets.put(ticket);
-        return replies.execution(ticket, ExecType.CANCELED, report.number);
+        return replies.execution(ticket, ExecType.CANCELED, report);
     }
 
-    private Message reject(Ticket ticket, int reason, String text) {
+    private Message reject(Ticket ticket, Report report, int reason, String text) {
         ticket.done = true;
         tickets.put(ticket);
-        return Replies.cancelReject(ticket, tickets.orderOf(ticket), reason, text);
+        return Replies.at(report, replies.cancelReject(ticket, tickets.orderOf(ticket), reason, text));
     }
 
     private Message onFill(Report report) {
         Ticket order = updated(report, report.open);
         keep(order);
         Listed listed = replies.listings().of(report.instrument);
-        Message fill = replies.execution(order, ExecType.TRADE, report.number);
+        Message fill = replies.execution(order, ExecType.TRADE, report);
         fill.setString(LastQty.FIELD, listed.quantity(report.quantity));
         fill.setString(LastPx.FIELD, listed.price(report.price));
         fill.setInt(
                 LastLiquidityInd.FIELD,
                 report.maker ? LastLiquidityInd.ADDED_LIQUIDITY : LastLiquidityInd.REMOVED_LIQUIDITY);
+        if (report.timeMs != 0) {
+            fill.setString(SecondaryExecID.FIELD, report.tradeId().toString());
+        }
         return fill;
     }
 
@@ -131,22 +142,25 @@ record Executions(Tickets tickets, Replies replies) {
             keep(order);
             cause.enter(order);
             tickets.put(cause);
-            return caused(replies.execution(cause, ExecType.REPLACED, report.number), cause);
+            return caused(replies.execution(cause, ExecType.REPLACED, report), cause);
         }
         order.end(OrdStatus.CANCELED);
         keep(order);
-        return caused(replies.execution(order, ExecType.CANCELED, report.number), finish(cause));
+        return caused(replies.execution(order, ExecType.CANCELED, report), finish(cause));
     }
 
-    private Message onReduced(Report report) {
+    private Message onAmended(Report report) {
         Ticket order = updated(report, report.open);
         Ticket cause = finish(causeOf(report));
-        if (cause != null) {
-            tickets.rename(order, cause.clOrdId);
+        if (cause == null) {
+            keep(order);
+            Message restated = replies.execution(order, ExecType.RESTATED, report);
+            restated.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
+            return restated;
         }
+        tickets.rename(order, cause);
         keep(order);
-        return caused(
-                replies.execution(order, cause != null ? ExecType.REPLACED : ExecType.RESTATED, report.number), cause);
+        return caused(replies.execution(order, ExecType.REPLACED, report), cause);
     }
 
     private Ticket updated(Report report, long openLots) {
@@ -159,7 +173,7 @@ record Executions(Tickets tickets, Replies replies) {
                 report.filled,
                 report.improvement);
         Ticket known = tickets.get(report.request);
-        Ticket order = known != null && known.isOrder() ? known : Ticket.foreign(state);
+        Ticket order = known != null && known.isOrder() ? known : Ticket.foreign(report.account, state);
         order.update(state);
         return order;
     }
@@ -198,6 +212,7 @@ record Executions(Tickets tickets, Replies replies) {
         return switch (outcome) {
             case HALTED, CANCEL_ONLY -> OrdRejReason.EXCHANGE_CLOSED;
             case INSUFFICIENT_FUNDS, RATE_LIMITED, TOO_MANY_ORDERS -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
+            case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
             case INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
             default -> OrdRejReason.OTHER;
         };

@@ -8,38 +8,48 @@ import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quickfix.FixVersions;
+import quickfix.ConfigError;
 import quickfix.Message;
-import quickfix.field.BeginString;
 import quickfix.field.HeartBtInt;
-import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
-import quickfix.field.SendingTime;
 import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
 import quickfix.field.Text;
 
 /** One FIX connection: logs on to its account, loads the session that is kept there, and carries it on. */
-final class FixConnection extends TextConnection<String> {
+final class FixConnection extends TextConnection<String> implements Notebook.Keeper {
     /** A logon's user-defined field that asks for cancel-on-disconnect with {@code Y}. */
     static final int CANCEL_ON_DISCONNECT = 8013;
 
+    private static final String ENDED = "the FIX session has logged out or timed out";
     private static final long TICK_NS = 200_000_000;
     /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
     private static final int LAST_SEQUENCE = 2_000_000_000;
 
+    /** A reset repeats what is unconfirmed, so it lets a connection that has just logged out save its last word. */
+    private static final long RESET_DELAY_MS = 50;
+    /** After answering a Logout: when to close this side, and when to stop waiting for the trader to close its own. */
+    private static final long PROMPT_MS = 200;
+
+    private static final long LOGOUT_MS = 2_000;
+
     private final Worker setUp;
+    private final SessionRoom room;
     private final Report report = new Report();
     private final long token;
     private String logon = "";
@@ -48,10 +58,13 @@ final class FixConnection extends TextConnection<String> {
     private long replayThrough;
 
     private boolean open;
+    private boolean awaitingPeerClose;
+    private boolean peerClosed;
 
     FixConnection(TextServer server, Channel channel, Worker setUp) {
         super(server, channel, String.class);
         this.setUp = setUp;
+        this.room = new SessionRoom(server.memory().sessionState());
         this.token = TraderMessage.Logon.token(server.loop().random().nextLong(), 1);
     }
 
@@ -70,43 +83,59 @@ final class FixConnection extends TextConnection<String> {
         if (!heartbeatS.matches("0*[1-9][0-9]{0,2}")) {
             throw new MalformedException("HeartBtInt must be from 1 to 300");
         }
+        boolean resets = Engine.field(message, ResetSeqNumFlag.FIELD).equals("Y");
         boolean cancels = Engine.field(message, CANCEL_ON_DISCONNECT).equals("Y");
         logOn(
                 Engine.field(message, Password.FIELD),
                 new TraderMessage.Logon(
-                        TraderMessage.VERSION,
-                        token,
-                        true,
-                        false,
-                        0,
-                        0,
-                        cancels,
-                        1_000 * Integer.parseInt(heartbeatS)));
+                        TraderMessage.VERSION, token, true, false, 0, 0, cancels, 1_000 * Integer.parseInt(heartbeatS)),
+                resets ? RESET_DELAY_MS : 0);
     }
 
     /** Every earlier connection is now fenced, so the notebook and the account's requests stand still. */
     @Override
     public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
-        Notebook notebook = new Notebook(session(), token);
-        refreshListings(() -> notebook.load(writersLastRequest -> {
-            var loaded =
-                    new Conversation(notebook, session().account(), session().listings(), loggedOn, writersLastRequest);
-            replayThrough = Math.min(loggedOn.lastReport(), loaded.store.savedReport() + Conversation.REPORTS_AHEAD);
-            setUp.call(
-                    () -> new Engine(logon, token, loaded.store, loaded, loaded.outbox),
-                    engine -> resume(loaded, engine));
-        }));
+        Notebook notebook = new Notebook(this, room, session().account(), token);
+        long secret = server.loop().random().nextLong();
+        // Reading a long history, or the data dictionary, would hold up the loop.
+        refreshListings(() -> notebook.load(writersLastRequest -> setUp.call(
+                () -> restore(
+                        () -> new Conversation(
+                                notebook,
+                                room,
+                                secret,
+                                session().account(),
+                                session().listings(),
+                                loggedOn,
+                                writersLastRequest),
+                        loggedOn),
+                Runnable::run)));
     }
 
-    private void resume(Conversation loaded, Engine engine) {
+    /** Runs on the worker, and returns what the loop is to do next. */
+    private Runnable restore(Supplier<Conversation> stored, TraderMessage.LoggedOn loggedOn) throws ConfigError {
+        if (isClosed()) {
+            return () -> {};
+        }
+        try {
+            Conversation loaded = stored.get();
+            Engine engine = new Engine(logon, token, loaded.store, loaded, loaded.outbox);
+            return () -> resume(loaded, engine, loggedOn);
+        } catch (MalformedException e) {
+            return () -> fail("cannot read the FIX session: " + e.getMessage());
+        }
+    }
+
+    private void resume(Conversation loaded, Engine engine, TraderMessage.LoggedOn loggedOn) {
         if (isClosed()) {
             engine.close();
             return;
         }
         loaded.start(engine, server.loop().nanoTime());
         conversation = loaded;
+        replayThrough = Math.min(loggedOn.lastReport(), loaded.store.savedReport() + Conversation.REPORTS_AHEAD);
         session().sendReportsAfter(loaded.store.reports());
-        if (loaded.store.savedReport() >= replayThrough) {
+        if (!isClosed() && loaded.store.savedReport() >= replayThrough) {
             answerLogon();
         }
     }
@@ -114,7 +143,7 @@ final class FixConnection extends TextConnection<String> {
     private void answerLogon() {
         open = true;
         try {
-            conversation().engine().receive(logon);
+            conversation().receive(logon);
         } catch (MalformedException e) {
             endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
         }
@@ -128,6 +157,7 @@ final class FixConnection extends TextConnection<String> {
     private void tick() {
         if (!isClosed()) {
             conversation().onStreamId(session().streamId());
+            conversation().tidy();
             conversation().engine().tick();
             serveSoon();
             server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
@@ -136,7 +166,7 @@ final class FixConnection extends TextConnection<String> {
 
     @Override
     protected boolean isReady() {
-        return open && conversation().takesMessages();
+        return open && !isClosed() && conversation().takesMessages();
     }
 
     @Override
@@ -146,7 +176,9 @@ final class FixConnection extends TextConnection<String> {
 
     @Override
     protected void onMessage(String message) {
-        conversation().engine().receive(message);
+        if (!conversation().receive(message)) {
+            session().onWaste();
+        }
     }
 
     @Override
@@ -155,20 +187,66 @@ final class FixConnection extends TextConnection<String> {
             return;
         }
         Outbox outbox = conversation().outbox;
-        outbox.release(session()::submit, this::writeText);
+        outbox.releaseRequests(session()::submit);
+        if (isClosed()) {
+            return;
+        }
+        if (hasRoomToWrite()) {
+            writeText(outbox.releaseMessages());
+        }
         conversation().work(server.loop().nanoTime(), this::serveSoon);
+        if (isClosed()) {
+            return;
+        }
+        room.hold(conversation().bytes());
         if (conversation().store.getNextSenderMsgSeqNum() > LAST_SEQUENCE) {
             outbox.disconnect();
         }
         if (outbox.isDisconnected() && outbox.isEmpty()) {
-            end(CloseCause.SILENT, "the FIX session has logged out or timed out");
+            finish();
+        } else if (outbox.isDisconnected() && !hasRoomToWrite()) {
+            end(CloseCause.SLOW_READER, ENDED + ", with messages unread");
         }
+    }
+
+    /** A trader who has read the answer to its Logout has read all before it, so a reset need repeat nothing. */
+    private void finish() {
+        if (!awaitingPeerClose && conversation().isConfirmedByLogout()) {
+            awaitingPeerClose = true;
+            PeerClose watch = new PeerClose((EpollSocketChannel) channel(), this::onPeerClosed);
+            channel().pipeline().addFirst(watch);
+            unlessGoneWithin(PROMPT_MS, watch::prompt);
+            unlessGoneWithin(LOGOUT_MS, () -> end(CloseCause.SILENT, ENDED));
+        } else if (!awaitingPeerClose || (peerClosed && conversation().isAllSaved())) {
+            end(CloseCause.SILENT, ENDED);
+        }
+    }
+
+    private void onPeerClosed(boolean readAll) {
+        peerClosed = true;
+        if (readAll && !isClosed()) {
+            conversation().onLogoutRead();
+        }
+        serveSoon();
+    }
+
+    @Override
+    public void call(OmsCall call, Consumer<OmsReply> answer) {
+        session().call(call, answer);
+    }
+
+    @Override
+    public void fail(String cause) {
+        if (!open && !isClosed()) {
+            server.loop().log("refusing the FIX logon of account " + session().account() + ": " + cause);
+        }
+        end(CloseCause.UNAVAILABLE, cause);
     }
 
     /** A session that cannot take reports now looks like a slow reader, and is caught up later in the same way. */
     @Override
     public long queuedBytes() {
-        return !open || conversation().takesReports() ? super.queuedBytes() : Integer.MAX_VALUE;
+        return !open || isClosed() || conversation().takesReports() ? super.queuedBytes() : Integer.MAX_VALUE;
     }
 
     @Override
@@ -202,6 +280,9 @@ final class FixConnection extends TextConnection<String> {
         if (conversation != null) {
             conversation.engine().close();
         }
+        // Timers know this connection for some seconds yet.
+        conversation = null;
+        room.hold(0);
         // After an outage the initiator's own abandoned logon may be the one that ousts this, so it must try again.
         if (closed.cause() == CloseCause.SUPERSEDED || (open && closed.cause() != CloseCause.SILENT)) {
             server.loop().log("closing the FIX session of account " + session().account() + ": " + closed.detail());
@@ -211,18 +292,15 @@ final class FixConnection extends TextConnection<String> {
     }
 
     private Message refusal(TraderMessage.Closed closed) {
-        Message logout = Replies.message(MsgType.LOGOUT);
-        logout.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
-        logout.getHeader().setString(SenderCompID.FIELD, Engine.field(logon, TargetCompID.FIELD));
-        logout.getHeader().setString(TargetCompID.FIELD, Engine.field(logon, SenderCompID.FIELD));
-        logout.getHeader().setInt(MsgSeqNum.FIELD, 1);
-        logout.getHeader().setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC), true);
+        Message logout = Engine.sessionMessage(MsgType.LOGOUT, logon, 1);
         logout.setString(Text.FIELD, closed.cause().label() + ": " + closed.detail());
         return logout;
     }
 
     private void writeText(String text) {
-        write(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.ISO_8859_1)));
+        if (!text.isEmpty()) {
+            write(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.ISO_8859_1)));
+        }
     }
 
     private Conversation conversation() {

@@ -1,7 +1,5 @@
 package io.kestrel.fix;
 
-import io.kestrel.gateway.session.Session;
-import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,21 +20,44 @@ import org.agrona.concurrent.UnsafeBuffer;
  * time, so a successor always finds the state of one moment.
  */
 final class Notebook {
+    /** About what a note costs beyond its bytes, here and in order management. */
+    static final int NOTE_OVERHEAD_BYTES = 128;
+
     private static final DirectBuffer REMOVED = new UnsafeBuffer(new byte[0]);
-    private static final int KIND_BITS = 2;
     /** One more message, or a logon's replay, still fits in a call. */
     private static final int ROOMY_BYTES = 256 << 10;
 
     private static final int KEY_BYTES = 8;
 
-    /** What a note holds. The order of the constants is the stored format. */
+    /** What a note holds. Its key is its number followed by the kind's code, of so many bits. */
     enum Kind {
-        CHECKPOINT,
-        TICKET,
-        MESSAGE
+        CHECKPOINT(1, 2),
+        TICKET(2, 2),
+        MESSAGE(3, 2),
+        TICKET_PAGE(0, 3),
+        MESSAGE_PAGE(4, 3);
+
+        private final int code;
+        private final int bits;
+
+        Kind(int code, int bits) {
+            this.code = code;
+            this.bits = bits;
+        }
     }
 
-    private final Session session;
+    /** The way to the account's group. */
+    interface Keeper {
+        /** The answer does not come if the session ends first. */
+        void call(OmsCall call, Consumer<OmsReply> answer);
+
+        /** Ends the session. */
+        void fail(String cause);
+    }
+
+    private final Keeper keeper;
+    private final SessionRoom room;
+    private final int account;
     private final long token;
     private final Map<Long, DirectBuffer> changes = new LinkedHashMap<>();
     private final Map<Long, DirectBuffer> loaded = new TreeMap<>();
@@ -44,20 +66,22 @@ final class Notebook {
     private long finishedSaves;
     private boolean wanted;
 
-    Notebook(Session session, long token) {
-        this.session = session;
+    Notebook(Keeper keeper, SessionRoom room, int account, long token) {
+        this.keeper = keeper;
+        this.room = room;
+        this.account = account;
         this.token = token;
     }
 
     /** Reads every note, then passes on the last request of the session that wrote them. */
     void load(LongConsumer then) {
-        loadAfter(0, then);
+        loadAfter(0, 0, then);
     }
 
     /** Hands over the loaded notes of one kind, in the order of their numbers. */
     void take(Kind kind, BiConsumer<Long, DirectBuffer> taker) {
         loaded.entrySet().removeIf(note -> {
-            long number = note.getKey() >>> KIND_BITS;
+            long number = note.getKey() >>> kind.bits;
             boolean match = key(kind, number) == note.getKey();
             if (match) {
                 taker.accept(number, note.getValue());
@@ -75,6 +99,10 @@ final class Notebook {
         put(kind, number, REMOVED);
     }
 
+    long unsavedBytes() {
+        return changedBytes;
+    }
+
     boolean hasRoom() {
         return changedBytes < ROOMY_BYTES;
     }
@@ -89,6 +117,11 @@ final class Notebook {
         return save <= finishedSaves;
     }
 
+    /** Whether every save that was asked for is done. */
+    boolean isAllSaved() {
+        return begunSaves == finishedSaves && !wanted;
+    }
+
     boolean isSaveDue() {
         return begunSaves == finishedSaves && (wanted || !changes.isEmpty());
     }
@@ -100,31 +133,38 @@ final class Notebook {
         changedBytes = 0;
         wanted = false;
         begunSaves++;
-        session.call(new OmsCall.StoreNotes(session.account(), token, notes), reply -> {
+        keeper.call(new OmsCall.StoreNotes(account, token, notes), reply -> {
             if (!(reply instanceof OmsReply.Failed)) {
                 finishedSaves++;
                 then.run();
             } else {
-                session.close(CloseCause.UNAVAILABLE, "cannot save the FIX session: " + reply);
+                keeper.fail("cannot save the FIX session: " + reply);
             }
         });
     }
 
-    private void loadAfter(long key, LongConsumer then) {
-        session.call(new OmsCall.GetNotes(session.account(), key), reply -> {
+    private void loadAfter(long key, long heldBytes, LongConsumer then) {
+        if (!room.canLoad(heldBytes)) {
+            keeper.fail("cannot load the FIX session: this gateway's memory for sessions is full");
+            return;
+        }
+        keeper.call(new OmsCall.GetNotes(account, key), reply -> {
             if (!(reply instanceof OmsReply.Notes page)) {
-                session.close(CloseCause.UNAVAILABLE, "cannot load the FIX session: " + reply);
+                keeper.fail("cannot load the FIX session: " + reply);
             } else if (page.notes().isEmpty()) {
                 then.accept(page.writersLastRequest());
             } else {
-                page.notes().forEach(note -> loaded.put(note.key(), Writer.copyOf(note.value())));
-                loadAfter(page.notes().get(page.notes().size() - 1).key(), then);
+                long bytes = heldBytes;
+                for (Note note : page.notes()) {
+                    loaded.put(note.key(), Writer.copyOf(note.value()));
+                    bytes += note.value().capacity() + Tickets.TICKET_BYTES;
+                }
+                loadAfter(page.notes().get(page.notes().size() - 1).key(), bytes, then);
             }
         });
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private static long key(Kind kind, long number) {
-        return (number << KIND_BITS) | (kind.ordinal() + 1);
+        return (number << kind.bits) | kind.code;
     }
 }

@@ -1,17 +1,15 @@
 package io.kestrel.fix;
 
+import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
-import java.util.Iterator;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.CxlRejReason;
 import quickfix.field.ExecType;
@@ -27,12 +25,15 @@ import quickfix.field.Symbol;
 /** Turns a trader's application messages into tickets, and answers those that need no request. */
 final class OrderEntry {
     static final int MAX_ID_CHARS = 64;
-    /** Beyond this many unfinished tickets only cancels are taken, and beyond twice as many nothing is. */
-    static final int MAX_UNFINISHED = 100_000;
+    /** Beyond this many unfinished tickets only cancels are taken, however much room there is. */
+    private static final int MAX_UNFINISHED = 100_000;
+    /** How many may be pending in a session that is full. */
+    private static final int LEAST_MASS_CANCELS = 64;
 
-    /** One save has to hold them all. */
-    private static final int MAX_MASS_CANCEL_INSTRUMENTS = 8_000;
+    private static final String DUPLICATE = "duplicate ClOrdID";
+    private static final String FULL = "too many orders and requests are open";
 
+    private final SessionRoom room;
     private final Tickets tickets;
     private final Replies replies;
     private final Consumer<Request> requests;
@@ -40,16 +41,27 @@ final class OrderEntry {
     private long lastRequest;
 
     OrderEntry(
-            Tickets tickets, Replies replies, long lastRequest, Consumer<Request> requests, Consumer<Message> answers) {
+            Tickets tickets,
+            SessionRoom room,
+            Replies replies,
+            long lastRequest,
+            Consumer<Request> requests,
+            Consumer<Message> answers) {
         this.tickets = tickets;
+        this.room = room;
         this.replies = replies;
         this.lastRequest = lastRequest;
         this.requests = requests;
         this.answers = answers;
     }
 
+    long lastRequest() {
+        return lastRequest;
+    }
+
     void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        for (int field : new int[] {ClOrdID.FIELD, OrigClOrdID.FIELD, Symbol.FIELD, OrdStatusReqID.FIELD}) {
+        for (int field :
+                new int[] {ClOrdID.FIELD, OrigClOrdID.FIELD, Symbol.FIELD, OrdStatusReqID.FIELD, Account.FIELD}) {
             if (message.getOptionalString(field).orElse("").length() > MAX_ID_CHARS) {
                 throw new IncorrectTagValue(field, "", "the value has over " + MAX_ID_CHARS + " characters");
             }
@@ -57,7 +69,7 @@ final class OrderEntry {
         switch (message.getHeader().getString(MsgType.FIELD)) {
             case MsgType.ORDER_SINGLE -> onNew(message);
             case MsgType.ORDER_CANCEL_REQUEST -> onAmendment(message, Action.CANCEL);
-            case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> onAmendment(message, Action.REPLACE);
+            case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> onAmendment(message, Action.AMEND);
             case MsgType.ORDER_MASS_CANCEL_REQUEST -> onMassCancel(message);
             case MsgType.ORDER_STATUS_REQUEST -> answers.accept(status(message));
             default -> throw new UnsupportedMessageType();
@@ -66,7 +78,8 @@ final class OrderEntry {
 
     private void onNew(Message message) throws FieldNotFound {
         Ticket ticket = ticket(message, Action.NEW);
-        Ticket earlier = tickets.orderOf(tickets.named(ticket.clOrdId));
+        Ticket namesake = tickets.named(ticket.clOrdId);
+        Ticket earlier = tickets.orderOf(namesake);
         if (earlier != null) {
             answers.accept(
                     isPossResend(message)
@@ -75,7 +88,8 @@ final class OrderEntry {
             return;
         }
         try {
-            admit(ticket, OrdRejReason.DUPLICATE_ORDER, MAX_UNFINISHED);
+            Rejection.unless(namesake == null, OrdRejReason.DUPLICATE_ORDER, DUPLICATE);
+            Rejection.unless(!isFull(), OrdRejReason.ORDER_EXCEEDS_LIMIT, FULL);
             OrderTerms terms = OrderTerms.of(message, replies.listings(), TimeInForce.GTC);
             terms.writeTo(ticket.request);
             ticket.market = terms.market();
@@ -89,43 +103,50 @@ final class OrderEntry {
     private Message duplicate(Ticket earlier, Ticket again) {
         Message report = replies.execution(earlier, ExecType.REJECTED);
         report.setString(ClOrdID.FIELD, again.clOrdId);
-        return Replies.because(report, OrdRejReason.DUPLICATE_ORDER, "duplicate ClOrdID");
+        return Replies.because(report, OrdRejReason.DUPLICATE_ORDER, DUPLICATE);
     }
 
     private void onAmendment(Message message, Action action) throws FieldNotFound {
         Ticket ticket = ticket(message, action);
         ticket.origClOrdId = message.getString(OrigClOrdID.FIELD);
-        Ticket named = tickets.named(ticket.origClOrdId);
-        Ticket order = tickets.orderOf(named);
+        Ticket order = tickets.orderOf(tickets.named(ticket.origClOrdId));
         try {
-            admit(
-                    ticket,
-                    CxlRejReason.DUPLICATE_CLORDID_RECEIVED,
-                    action == Action.CANCEL ? 2 * MAX_UNFINISHED : MAX_UNFINISHED);
-            if (named == null || order == null) {
+            Rejection.unless(tickets.named(ticket.clOrdId) == null, CxlRejReason.DUPLICATE_CLORDID_RECEIVED, DUPLICATE);
+            if (order == null) {
                 throw new Rejection(CxlRejReason.UNKNOWN_ORDER, "unknown OrigClOrdID");
             }
             Rejection.unless(!order.done, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
-            Rejection.unless(
-                    replies.listings().of(message.getString(Symbol.FIELD)).id() == order.request.instrument
-                            && message.getChar(Side.FIELD) == (order.request.buy ? Side.BUY : Side.SELL),
-                    CxlRejReason.OTHER,
-                    "Symbol and Side must be the order's");
-            Ticket pending = tickets.unfinished(order.amendment);
-            ticket.request.instrument = order.request.instrument;
-            // Behind a replace, a cancel reaches the book after the order has changed its number.
-            boolean behindReplace = pending != null && pending.request.action == Action.REPLACE;
-            ticket.request.target = behindReplace ? order.amendment : order.number();
-            if (action == Action.REPLACE) {
-                Rejection.unless(
-                        pending == null,
-                        CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
-                        "an earlier replace is pending");
+            Rejection.unless(isAbout(message, order), CxlRejReason.OTHER, "Symbol and Side must be the order's");
+            ticket.request.target = order.number();
+            if (action == Action.AMEND) {
                 amend(ticket, order, termsOfReplace(message, order));
+            } else {
+                cancel(ticket, order);
             }
+            ticket.request.instrument = order.request.instrument;
             submit(ticket);
         } catch (Rejection e) {
-            answers.accept(Replies.cancelReject(ticket, order, e.reason, e.text()));
+            answers.accept(replies.cancelReject(ticket, order, e.reason, e.text()));
+        }
+    }
+
+    /** A retired instrument may have lost its symbol to another since the order was entered. */
+    private boolean isAbout(Message message, Ticket order) throws FieldNotFound {
+        Listed listed = replies.listings().of(order.request.instrument);
+        return (listed.retired() || listed.symbol().equals(message.getString(Symbol.FIELD)))
+                && message.getChar(Side.FIELD) == (order.request.buy ? Side.BUY : Side.SELL);
+    }
+
+    /** Even a full session may have one cancel pending for each order. */
+    private void cancel(Ticket ticket, Ticket order) throws Rejection {
+        Rejection.unless(
+                !isFull() || tickets.unfinished(order.cancel) == null,
+                CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
+                "an earlier cancel is pending");
+        order.cancel = lastRequest + 1;
+        Ticket pending = tickets.unfinished(order.amendment);
+        if (pending != null && pending.accepted && pending.request.action == Action.REPLACE) {
+            ticket.request.target = pending.number();
         }
     }
 
@@ -137,66 +158,57 @@ final class OrderEntry {
         }
     }
 
-    /** FIX gives the new total, fills included. The engine wants the lots to take off, or those of a new order. */
+    /** OrderQty is the new total, fills included. Only matching knows what has filled, so it does the subtraction. */
     private void amend(Ticket ticket, Ticket order, OrderTerms terms) throws Rejection {
+        Rejection.unless(
+                tickets.unfinished(order.amendment) == null,
+                CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
+                "an earlier replace is pending");
+        Rejection.unless(!isFull(), CxlRejReason.OTHER, FULL);
+        Rejection.unless(
+                OrderTerms.rests(terms.tif()), CxlRejReason.OTHER, "only a limit order that rests can replace another");
+        Rejection.unless(terms.lots() > order.carriedLots, CxlRejReason.OTHER, "OrderQty must be above CumQty");
+        Rejection.unless(
+                terms.instrument() == order.request.instrument, CxlRejReason.OTHER, "the instrument is retired");
         terms.writeTo(ticket.request);
-        ticket.market = terms.market();
-        if (terms.price() == order.request.price
-                && terms.tif() == order.request.tif
-                && terms.lots() < order.orderLots) {
-            ticket.request.action = Action.REDUCE;
-            ticket.request.quantity = order.orderLots - terms.lots();
-        } else {
-            Rejection.unless(terms.lots() > order.filledLots, CxlRejReason.OTHER, "OrderQty must be above CumQty");
-            ticket.request.quantity = terms.lots() - order.filledLots;
-        }
+        ticket.request.quantity -= order.carriedLots;
         order.amendment = lastRequest + 1;
         tickets.put(order);
     }
 
     private void onMassCancel(Message message) throws FieldNotFound {
-        Ticket whole = ticket(message, Action.CANCEL_ALL);
-        whole.origClOrdId = message.getString(MassCancelRequestType.FIELD);
+        Ticket ticket = ticket(message, Action.CANCEL_ALL);
+        ticket.origClOrdId = message.getString(MassCancelRequestType.FIELD);
         try {
-            admit(whole, 0, 2 * MAX_UNFINISHED);
-            Iterator<Integer> instruments = instrumentsOf(message).iterator();
-            if (!instruments.hasNext()) {
-                answers.accept(Replies.massCancelReport(whole, ""));
-            }
-            while (instruments.hasNext()) {
-                int instrument = instruments.next();
-                Ticket part = ticket(message, Action.CANCEL_ALL);
-                part.origClOrdId = whole.origClOrdId;
-                part.moreParts = instruments.hasNext();
-                part.request.instrument = instrument;
-                submit(part);
-            }
+            Rejection.unless(tickets.named(ticket.clOrdId) == null, Replies.MASS_CANCEL_REFUSED, DUPLICATE);
+            Rejection.unless(
+                    !isFull() || tickets.pendingMassCancels() < LEAST_MASS_CANCELS, Replies.MASS_CANCEL_REFUSED, FULL);
+            ticket.request.instrument = instrumentOf(message);
+            submit(ticket);
         } catch (Rejection e) {
-            answers.accept(Replies.massCancelReport(whole, e.text()));
+            answers.accept(replies.massCancelReject(ticket, e.reason, e.text()));
         }
     }
 
-    private Set<Integer> instrumentsOf(Message massCancel) throws FieldNotFound, Rejection {
-        Rejection.unless(!massCancel.isSetField(Side.FIELD), 0, "a mass cancel of one side is not supported");
+    /** Zero stands for all. */
+    private int instrumentOf(Message massCancel) throws FieldNotFound, Rejection {
+        Rejection.unless(
+                !massCancel.isSetField(Side.FIELD),
+                Replies.MASS_CANCEL_REFUSED,
+                "a mass cancel of one side is not supported");
         char type = massCancel.getChar(MassCancelRequestType.FIELD);
-        if (type == MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY) {
-            int instrument = replies.listings()
-                    .of(massCancel.getOptionalString(Symbol.FIELD).orElse(""))
-                    .id();
-            Rejection.unless(instrument != 0, 0, "unknown symbol");
-            return Set.of(instrument);
+        if (type == MassCancelRequestType.CANCEL_ALL_ORDERS) {
+            return 0;
         }
         Rejection.unless(
-                type == MassCancelRequestType.CANCEL_ALL_ORDERS,
-                0,
+                type == MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY,
+                Replies.MASS_CANCEL_REFUSED,
                 "MassCancelRequestType must be 1 (a symbol) or 7 (all)");
-        Set<Integer> instruments = tickets.unfinished().values().stream()
-                .filter(Ticket::isOrder)
-                .map(order -> order.request.instrument)
-                .collect(Collectors.toCollection(TreeSet::new));
-        Rejection.unless(
-                instruments.size() <= MAX_MASS_CANCEL_INSTRUMENTS, 0, "too many symbols; cancel them one by one");
-        return instruments;
+        int instrument = replies.listings()
+                .of(massCancel.getOptionalString(Symbol.FIELD).orElse(""))
+                .id();
+        Rejection.unless(instrument != 0, Replies.MASS_CANCEL_UNKNOWN_SYMBOL, "unknown symbol");
+        return instrument;
     }
 
     private Message status(Message message) throws FieldNotFound {
@@ -208,10 +220,8 @@ final class OrderEntry {
         return report;
     }
 
-    private void admit(Ticket ticket, int duplicateReason, int limit) throws Rejection {
-        Rejection.unless(tickets.named(ticket.clOrdId) == null, duplicateReason, "duplicate ClOrdID");
-        Rejection.unless(
-                tickets.unfinished().size() < limit, OrdRejReason.OTHER, "too many orders and requests are open");
+    private boolean isFull() {
+        return tickets.unfinished().size() >= MAX_UNFINISHED || tickets.unfinishedBytes() >= room.forOpenBytes();
     }
 
     private void submit(Ticket ticket) {
@@ -224,11 +234,12 @@ final class OrderEntry {
     }
 
     private Ticket ticket(Message message, Action action) throws FieldNotFound {
-
         Request request = new Request();
         request.account = replies.account();
         request.action = action;
-        return new Ticket(request, message.getString(ClOrdID.FIELD));
+        Ticket ticket = new Ticket(request, message.getString(ClOrdID.FIELD));
+        ticket.account = message.getOptionalString(Account.FIELD).orElse("");
+        return ticket;
     }
 
     private static boolean isPossResend(Message message) {

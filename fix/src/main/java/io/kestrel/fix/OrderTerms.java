@@ -6,12 +6,20 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.CashOrderQty;
+import quickfix.field.DiscretionInst;
+import quickfix.field.EffectiveTime;
 import quickfix.field.ExecInst;
+import quickfix.field.ExpireDate;
+import quickfix.field.ExpireTime;
 import quickfix.field.MaxFloor;
+import quickfix.field.MaxShow;
 import quickfix.field.MinQty;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdType;
+import quickfix.field.OrderPercent;
 import quickfix.field.OrderQty;
+import quickfix.field.PegOffsetValue;
 import quickfix.field.Price;
 import quickfix.field.Side;
 import quickfix.field.StopPx;
@@ -19,7 +27,24 @@ import quickfix.field.Symbol;
 
 /** The terms of a NewOrderSingle or an OrderCancelReplaceRequest, in ticks and lots. */
 record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, long price, long lots) {
+    /** The one ExecInst. */
+    static final String POST_ONLY = "6";
+
     private static final int TIME_IN_FORCE = quickfix.field.TimeInForce.FIELD;
+    /** Fields that would make the order mean something else if they were ignored. */
+    private static final int[] UNSUPPORTED = {
+        MinQty.FIELD,
+        MaxFloor.FIELD,
+        MaxShow.FIELD,
+        StopPx.FIELD,
+        EffectiveTime.FIELD,
+        ExpireTime.FIELD,
+        ExpireDate.FIELD,
+        PegOffsetValue.FIELD,
+        DiscretionInst.FIELD,
+        CashOrderQty.FIELD,
+        OrderPercent.FIELD
+    };
 
     /** A rejection's reason is an OrdRejReason. */
     static OrderTerms of(Message order, Listings listings, TimeInForce usualTif) throws FieldNotFound, Rejection {
@@ -29,7 +54,7 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
         supported(side == Side.BUY || side == Side.SELL, "Side must be 1 (buy) or 2 (sell)");
         char type = order.getChar(OrdType.FIELD);
         supported(type == OrdType.LIMIT || type == OrdType.MARKET, "OrdType must be 2 (limit) or 1 (market)");
-        supported(order.isSetField(Price.FIELD), "Price is needed; for a market order it is the worst that you accept");
+        supported(order.isSetField(Price.FIELD), "Price is needed; in a market order it is the worst you accept");
         long price = listed.ticks(order.getString(Price.FIELD));
         Rejection.unless(price > 0, OrdRejReason.OTHER, "Price must be a positive multiple of " + listed.price(1));
         long lots = listed.lots(order.getOptionalString(OrderQty.FIELD).orElse(""));
@@ -37,11 +62,17 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
                 lots > 0,
                 OrdRejReason.INCORRECT_QUANTITY,
                 "OrderQty must be a positive multiple of " + listed.quantity(1));
-        for (int field : new int[] {MinQty.FIELD, MaxFloor.FIELD, StopPx.FIELD}) {
-            supported(!order.isSetField(field), "MinQty, MaxFloor and StopPx are not supported");
+        for (int field : UNSUPPORTED) {
+            if (order.isSetField(field)) {
+                throw unsupported("tag " + field + " is not supported");
+            }
         }
         boolean market = type == OrdType.MARKET;
         return new OrderTerms(listed.id(), side == Side.BUY, market, tifOf(order, market, usualTif), price, lots);
+    }
+
+    static boolean rests(TimeInForce tif) {
+        return tif == TimeInForce.GTC || tif == TimeInForce.POST;
     }
 
     void writeTo(Request request) {
@@ -55,23 +86,32 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
     private static TimeInForce tifOf(Message order, boolean market, TimeInForce usual) throws FieldNotFound, Rejection {
         TimeInForce tif = switch (order.getOptionalString(TIME_IN_FORCE).orElse("")) {
             case "" -> usual;
-            case "0", "1" -> TimeInForce.GTC;
+            case "0" -> {
+                supported(market, "there is no trading day; use TimeInForce 1, 3 or 4");
+                yield TimeInForce.IOC;
+            }
+            case "1" -> TimeInForce.GTC;
             case "3" -> TimeInForce.IOC;
             case "4" -> TimeInForce.FOK;
-            default ->
-                throw new Rejection(OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, "TimeInForce must be 0, 1, 3 or 4");
+            default -> throw unsupported("TimeInForce must be 1, 3 or 4");
         };
-        boolean rests = tif == TimeInForce.GTC || tif == TimeInForce.POST;
+        boolean rests = rests(tif);
         if (order.isSetField(ExecInst.FIELD)) {
             supported(
-                    order.getString(ExecInst.FIELD).equals("6") && rests && !market,
-                    "ExecInst must be 6 (post only), on a limit order that may rest");
+                    order.getString(ExecInst.FIELD).equals(POST_ONLY) && rests && !market,
+                    "ExecInst must be 6 (post only), on a limit order that rests");
             return TimeInForce.POST;
         }
         return market && rests ? TimeInForce.IOC : tif;
     }
 
     private static void supported(boolean condition, String rule) throws Rejection {
-        Rejection.unless(condition, OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, rule);
+        if (!condition) {
+            throw unsupported(rule);
+        }
+    }
+
+    private static Rejection unsupported(String rule) {
+        return new Rejection(OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, rule);
     }
 }

@@ -3,18 +3,26 @@ package io.kestrel.fix;
 import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.Responder;
 
 /**
  * Holds what a session does to the outside world, messages and requests alike, until a successor would know of it.
  */
 final class Outbox implements Responder {
-    private record Held<T>(long save, T item) {}
+    private record Held(long save, Request item) {}
+
+    /** A message, or in its place a resend. */
+    private record Outgoing(
+            long save, String text, @Nullable Resend resend) {}
+
+    private static final String SEQUENCE_RESET = "\u000135=4\u0001";
 
     private final Notebook notebook;
-    private final ArrayDeque<Held<String>> messages = new ArrayDeque<>();
-    private final ArrayDeque<Held<Request>> requests = new ArrayDeque<>();
+    private final ArrayDeque<Outgoing> messages = new ArrayDeque<>();
+    private final ArrayDeque<Held> requests = new ArrayDeque<>();
     private long heldBytes;
+    private int resends;
     private boolean disconnected;
     private boolean ahead;
 
@@ -23,7 +31,7 @@ final class Outbox implements Responder {
     }
 
     void submit(Request request) {
-        requests.add(new Held<>(notebook.nextSave(), request));
+        requests.add(new Held(notebook.nextSave(), request));
     }
 
     /** What {@code sender} sends waits only for the messages before it, because a successor would send it too. */
@@ -33,10 +41,18 @@ final class Outbox implements Responder {
         ahead = false;
     }
 
+    void send(Resend resend) {
+        messages.add(new Outgoing(notebook.nextSave(), "", resend));
+        resends++;
+    }
+
+    /** The library's only sequence resets are the gap fills of resends, which it is given nothing for. */
     @Override
     public boolean send(String message) {
-        messages.add(new Held<>(ahead ? 0 : notebook.nextSave(), message));
-        heldBytes += message.length();
+        if (!message.contains(SEQUENCE_RESET)) {
+            messages.add(new Outgoing(ahead ? 0 : notebook.nextSave(), message, null));
+            heldBytes += message.length();
+        }
         return true;
     }
 
@@ -54,6 +70,11 @@ final class Outbox implements Responder {
         return heldBytes;
     }
 
+    /** One resend may be under way, so that the trader is still heard during a long one. */
+    boolean hasRoom(long limitBytes) {
+        return heldBytes < limitBytes && resends < 2;
+    }
+
     /** Whether the engine has ended the conversation. */
     boolean isDisconnected() {
         return disconnected;
@@ -63,17 +84,25 @@ final class Outbox implements Responder {
         return messages.isEmpty() && requests.isEmpty();
     }
 
-    void release(Consumer<Request> toExchange, Consumer<String> toTrader) {
+    void releaseRequests(Consumer<Request> toExchange) {
         while (!requests.isEmpty() && notebook.isSaved(requests.element().save())) {
             toExchange.accept(requests.remove().item());
         }
+    }
+
+    /** Takes the messages that may leave, as far as the next page of a resend. */
+    String releaseMessages() {
         StringBuilder text = new StringBuilder();
         while (!messages.isEmpty() && notebook.isSaved(messages.element().save())) {
-            text.append(messages.remove().item());
+            Outgoing next = messages.element();
+            if (next.resend != null && next.resend.appendPage(text)) {
+                break;
+            }
+            messages.remove();
+            resends -= next.resend == null ? 0 : 1;
+            heldBytes -= next.text.length();
+            text.append(next.text);
         }
-        if (!text.isEmpty()) {
-            heldBytes -= text.length();
-            toTrader.accept(text.toString());
-        }
+        return text.toString();
     }
 }

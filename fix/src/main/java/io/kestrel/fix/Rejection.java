@@ -2,7 +2,7 @@ package io.kestrel.fix;
 
 /** The gateway turns a request down without giving it a number. */
 final class Rejection extends Exception {
-    /** An OrdRejReason or CxlRejReason, whichever the request's type calls for. */
+    /** An OrdRejReason, CxlRejReason or MassCancelRejectReason, whichever the request's type calls for. */
     final int reason;
 
     Rejection(int reason, String text) {

@@ -3,20 +3,28 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Report;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Group;
 import quickfix.Message;
+import quickfix.SystemTime;
+import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
 import quickfix.field.ExecID;
+import quickfix.field.ExecInst;
 import quickfix.field.ExecType;
 import quickfix.field.Headline;
 import quickfix.field.LeavesQty;
 import quickfix.field.LinesOfText;
+import quickfix.field.MassCancelRejectReason;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgType;
@@ -30,26 +38,43 @@ import quickfix.field.Price;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
+import quickfix.field.TimeInForce;
+import quickfix.field.TransactTime;
 
 /** Builds the application messages that a trader is sent. */
 record Replies(int account, Listings listings, SessionStore store) {
+    /** FIX has 99 for other causes, but the field is one character, and QuickFIX rejects a message with two. */
+    static final int MASS_CANCEL_REFUSED = 0;
+
+    static final int MASS_CANCEL_UNKNOWN_SYMBOL = 1;
+
+    /** Engines need take no more in a decimal. */
+    private static final int MAX_DIGITS = 15;
+
     private static final String NO_ORDER = "NONE";
 
     /** An execution report that a numbered report has caused. Its ExecID is the same whichever gateway builds it. */
-    Message execution(Ticket order, char execType, long report) {
-        return execution(order, execType, account + "-" + report);
+    Message execution(Ticket order, char execType, Report report) {
+        return at(report, execution(order, execType, account + "-" + report.number));
     }
 
     /** An execution report of the gateway's own. */
     Message execution(Ticket order, char execType) {
-        return execution(order, execType, localExecId());
+        return now(execution(order, execType, localExecId()));
     }
 
     /** Answers an order or a status request that has no order behind it. */
     Message noOrder(Message asked, char execType, int reason, String text) throws FieldNotFound {
-        Message report = message(MsgType.EXECUTION_REPORT);
+        Message report = now(message(MsgType.EXECUTION_REPORT));
+        report.setInt(Account.FIELD, account);
+        report.setInt(OrderQty.FIELD, 0);
         for (int field : new int[] {ClOrdID.FIELD, Symbol.FIELD, Side.FIELD}) {
             report.setString(field, asked.getString(field));
+        }
+        for (int field : new int[] {Account.FIELD, OrderQty.FIELD, OrdType.FIELD, Price.FIELD, TimeInForce.FIELD}) {
+            asked.getOptionalString(field)
+                    .filter(value -> value.length() <= OrderEntry.MAX_ID_CHARS)
+                    .ifPresent(value -> report.setString(field, value));
         }
         report.setString(OrderID.FIELD, NO_ORDER);
         report.setString(ExecID.FIELD, localExecId());
@@ -67,9 +92,21 @@ record Replies(int account, Listings listings, SessionStore store) {
         return report;
     }
 
-    static Message cancelReject(Ticket request, @Nullable Ticket order, int reason, String text) {
-        Message reject = message(MsgType.ORDER_CANCEL_REJECT);
-        reject.setString(OrderID.FIELD, order == null ? NO_ORDER : Long.toString(order.orderId));
+    /** Gives the message the log's time of the report that caused it. Reports from 0.1.0 have none. */
+    static Message at(Report report, Message message) {
+        if (report.timeMs == 0) {
+            message.removeField(TransactTime.FIELD);
+        } else {
+            LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(report.timeMs), ZoneOffset.UTC);
+            message.setUtcTimeStamp(TransactTime.FIELD, time, true);
+        }
+        return message;
+    }
+
+    Message cancelReject(Ticket request, @Nullable Ticket order, int reason, String text) {
+        Message reject = now(message(MsgType.ORDER_CANCEL_REJECT));
+        reject.setString(OrderID.FIELD, order == null ? NO_ORDER : orderId(order, order.orderId));
+        reject.setString(Account.FIELD, accountOf(order == null ? request : order));
         reject.setString(ClOrdID.FIELD, request.clOrdId);
         reject.setString(OrigClOrdID.FIELD, request.origClOrdId);
         reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : order.status);
@@ -83,25 +120,35 @@ record Replies(int account, Listings listings, SessionStore store) {
         return reject;
     }
 
-    /** {@code refusal} is empty if the request was accepted. */
-    static Message massCancelReport(Ticket request, String refusal) {
-        Message report = message(MsgType.ORDER_MASS_CANCEL_REPORT);
+    Message massCancelReport(Ticket request) {
+        Message report = now(message(MsgType.ORDER_MASS_CANCEL_REPORT));
         report.setString(ClOrdID.FIELD, request.clOrdId);
-        report.setString(OrderID.FIELD, request.number() == 0 ? NO_ORDER : Long.toString(request.number()));
+        report.setString(OrderID.FIELD, request.number() == 0 ? NO_ORDER : orderId(request, request.number()));
         report.setString(MassCancelRequestType.FIELD, request.origClOrdId);
-        report.setString(MassCancelResponse.FIELD, refusal.isEmpty() ? request.origClOrdId : "0");
-        if (!refusal.isEmpty()) {
-            report.setString(Text.FIELD, refusal);
+        report.setString(MassCancelResponse.FIELD, request.origClOrdId);
+        if (request.request.instrument != 0) {
+            report.setString(
+                    Symbol.FIELD, listings.of(request.request.instrument).symbol());
         }
         return report;
     }
 
-    static Message news(String headline, String text) {
+    Message massCancelReject(Ticket request, int reason, String text) {
+        Message report = massCancelReport(request);
+        report.setInt(MassCancelResponse.FIELD, 0);
+        report.setInt(MassCancelRejectReason.FIELD, reason);
+        report.setString(Text.FIELD, text);
+        return report;
+    }
+
+    static Message news(String headline, String... lines) {
         Message news = message(MsgType.NEWS);
         news.setString(Headline.FIELD, headline);
-        Group line = new Group(LinesOfText.FIELD, Text.FIELD);
-        line.setString(Text.FIELD, text);
-        news.addGroup(line);
+        for (String text : lines) {
+            Group line = new Group(LinesOfText.FIELD, Text.FIELD);
+            line.setString(Text.FIELD, text);
+            news.addGroup(line);
+        }
         return news;
     }
 
@@ -114,9 +161,12 @@ record Replies(int account, Listings listings, SessionStore store) {
     private Message execution(Ticket order, char execType, String execId) {
         Listed listed = listings.of(order.request.instrument);
         Message report = message(MsgType.EXECUTION_REPORT);
-        report.setString(OrderID.FIELD, Long.toString(order.orderId));
+        report.setString(OrderID.FIELD, orderId(order, order.orderId));
+        report.setString(Account.FIELD, accountOf(order));
+        // Neither is known of another client's order.
         if (!order.liveClOrdId.isEmpty()) {
             report.setString(ClOrdID.FIELD, order.liveClOrdId);
+            setTimeInForce(report, order);
         }
         report.setString(ExecID.FIELD, execId);
         report.setChar(ExecType.FIELD, execType);
@@ -128,8 +178,34 @@ record Replies(int account, Listings listings, SessionStore store) {
         report.setString(OrderQty.FIELD, listed.quantity(order.orderLots));
         report.setString(LeavesQty.FIELD, listed.quantity(order.openLots));
         report.setString(CumQty.FIELD, listed.quantity(order.filledLots));
-        report.setString(AvgPx.FIELD, listed.averagePrice(order.cost, order.filledLots));
+        report.setString(AvgPx.FIELD, listed.averagePrice(order.cost, order.filledLots, MAX_DIGITS));
         return report;
+    }
+
+    private static void setTimeInForce(Message report, Ticket order) {
+        report.setChar(
+                TimeInForce.FIELD,
+                switch (order.request.tif) {
+                    case GTC, POST -> TimeInForce.GOOD_TILL_CANCEL;
+                    case IOC -> TimeInForce.IMMEDIATE_OR_CANCEL;
+                    case FOK -> TimeInForce.FILL_OR_KILL;
+                });
+        if (order.request.tif == io.kestrel.protocol.TimeInForce.POST) {
+            report.setString(ExecInst.FIELD, OrderTerms.POST_ONLY);
+        }
+    }
+
+    private String orderId(Ticket ticket, long request) {
+        return ticket.bareId ? Long.toString(request) : account + "-" + request;
+    }
+
+    private String accountOf(Ticket ticket) {
+        return ticket.account.isEmpty() ? Integer.toString(account) : ticket.account;
+    }
+
+    private static Message now(Message message) {
+        message.setUtcTimeStamp(TransactTime.FIELD, SystemTime.getLocalDateTime(), true);
+        return message;
     }
 
     private String localExecId() {

@@ -1,13 +1,20 @@
 package io.kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.ReportCursor;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Note;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
@@ -20,8 +27,8 @@ import quickfix.field.MsgType;
  * trader has not confirmed outlive the reset as leftovers, to be sent again.
  */
 final class SessionStore implements MessageStore {
-    /** Reports wait while this many messages are unconfirmed. Beyond twice as many the oldest are dropped. */
-    static final int MAX_UNCONFIRMED = 65_536;
+    /** Reports wait while this many messages are unconfirmed, however much room there is. */
+    private static final int MAX_UNCONFIRMED = 65_536;
     /** For a trader who loses its own last messages. */
     private static final int KEPT_AFTER_CONFIRMATION = 1_000;
 
@@ -37,9 +44,22 @@ final class SessionStore implements MessageStore {
             ReportCursor reports,
             long localExecutions) {}
 
+    /** Takes a range of sequence numbers that the trader has asked for. */
+    interface Resender {
+        void resend(int first, int last);
+    }
+
+    final Archive confirmed;
+
     private final Notebook notebook;
-    private final NavigableMap<Long, String> confirmed = new TreeMap<>();
-    private final NavigableMap<Long, String> unconfirmed = new TreeMap<>();
+    private final SessionRoom room;
+    private final Resender resender;
+    private final NavigableMap<Long, DirectBuffer> unconfirmed = new TreeMap<>();
+    /** The unconfirmed rejects and status replies. They cannot wait as reports do, so they are what is dropped. */
+    private final ArrayDeque<Long> answers = new ArrayDeque<>();
+
+    private boolean answering;
+    private long unconfirmedBytes;
     private long indexBase;
     private int nextSent = 1;
     private int nextReceived = 1;
@@ -49,15 +69,32 @@ final class SessionStore implements MessageStore {
     private long localExecutions;
 
     /** {@code fresh} is where reports start for an account that has never used FIX. */
-    SessionStore(Notebook notebook, ReportCursor fresh) {
+    SessionStore(Notebook notebook, SessionRoom room, ReportCursor fresh, Resender resender) {
         this.notebook = notebook;
+        this.room = room;
+        this.resender = resender;
         this.reports = fresh;
         notebook.take(Notebook.Kind.CHECKPOINT, (number, bytes) -> restore(CODEC.decode(bytes)));
-        notebook.take(
+        confirmed = new Archive(
+                notebook,
                 Notebook.Kind.MESSAGE,
-                (index, bytes) -> (index <= confirmedIndex && index > indexBase ? confirmed : unconfirmed)
-                        .put(index, bytes.getStringWithoutLengthUtf8(0, bytes.capacity())));
+                Notebook.Kind.MESSAGE_PAGE,
+                KEPT_AFTER_CONFIRMATION,
+                message -> new int[0]);
+        notebook.take(Notebook.Kind.MESSAGE, (index, message) -> {
+            if (index <= confirmedIndex && index > indexBase) {
+                confirmed.add(new Note(index, message));
+            } else {
+                keep(index, message);
+            }
+        });
+        // A restore takes this counter back, while report numbers leap.
+        localExecutions = Math.max(localExecutions, fresh.lastReport());
         savedReport = reports.lastReport();
+    }
+
+    static String textOf(DirectBuffer message) {
+        return message.getStringWithoutLengthUtf8(0, message.capacity());
     }
 
     ReportCursor reports() {
@@ -90,11 +127,48 @@ final class SessionStore implements MessageStore {
     }
 
     long lastIndex() {
-        return indexBase + nextSent - 1;
+        return indexOf(nextSent - 1);
     }
 
-    int unconfirmed() {
-        return unconfirmed.size();
+    long indexOf(int sequence) {
+        return indexBase + sequence;
+    }
+
+    boolean isAllConfirmed() {
+        return unconfirmed.isEmpty();
+    }
+
+    /** Whether a message since the last reset and before this index is unconfirmed. */
+    boolean hasUnconfirmedBefore(long index) {
+        Long oldest = unconfirmed.higherKey(indexBase);
+        return oldest != null && oldest < index;
+    }
+
+    long unconfirmedBytes() {
+        return unconfirmedBytes;
+    }
+
+    /** Reports may fill half of the room, and answers the rest. */
+    boolean hasRoomForReports() {
+        return unconfirmed.size() < MAX_UNCONFIRMED && unconfirmedBytes < room.forOpenBytes() / 2;
+    }
+
+    /** What is sent during {@code taker} answers a message of the trader's. */
+    void answer(Runnable taker) {
+        answering = true;
+        taker.run();
+        answering = false;
+    }
+
+    /** Up to a page of the stored messages that follow this index. */
+    List<Note> after(long index) {
+        List<Note> page = confirmed.after(index);
+        return !page.isEmpty()
+                ? page
+                : unconfirmed.tailMap(index, false).entrySet().stream()
+                        .limit(Archive.PAGE_RECORDS)
+                        .map(message -> new Note(message.getKey(), message.getValue()))
+                        .toList();
     }
 
     /** The trader has processed every message through this index. */
@@ -103,10 +177,15 @@ final class SessionStore implements MessageStore {
             return;
         }
         confirmedIndex = index;
-        Map<Long, String> read = unconfirmed.subMap(indexBase, false, index, true);
-        confirmed.putAll(read);
+        Map<Long, DirectBuffer> read = unconfirmed.subMap(indexBase, false, index, true);
+        read.forEach((its, message) -> {
+            unconfirmedBytes -= bytesOf(message);
+            confirmed.add(new Note(its, message));
+        });
         read.clear();
-        trim(confirmed, KEPT_AFTER_CONFIRMATION);
+        while (!answers.isEmpty() && answers.element() <= index) {
+            answers.remove();
+        }
         notebook.nextSave();
     }
 
@@ -115,32 +194,38 @@ final class SessionStore implements MessageStore {
     }
 
     String takeLeftover() {
-        Map.Entry<Long, String> oldest = unconfirmed.pollFirstEntry();
-        notebook.remove(Notebook.Kind.MESSAGE, oldest.getKey());
-        return oldest.getValue();
+        Map.Entry<Long, DirectBuffer> oldest = unconfirmed.firstEntry();
+        drop(oldest.getKey());
+        return textOf(oldest.getValue());
     }
 
     @Override
     public boolean set(int sequence, String message) {
         // The engine fills the gaps that session messages leave.
         String type = MessageUtils.getStringField(message, MsgType.FIELD);
-        if (!MessageUtils.isAdminMessage(type)) {
-            unconfirmed.put(indexBase + sequence, message);
-            notebook.put(
-                    Notebook.Kind.MESSAGE,
-                    indexBase + sequence,
-                    new UnsafeBuffer(message.getBytes(StandardCharsets.UTF_8)));
-            trim(unconfirmed, 2 * MAX_UNCONFIRMED);
+        if (MessageUtils.isAdminMessage(type)) {
+            return true;
+        }
+        DirectBuffer bytes = new UnsafeBuffer(message.getBytes(StandardCharsets.UTF_8));
+        notebook.put(Notebook.Kind.MESSAGE, indexOf(sequence), bytes);
+        keep(indexOf(sequence), bytes);
+        boolean tooMany = unconfirmed.size() > 2 * MAX_UNCONFIRMED;
+        if (answering) {
+            answers.add(indexOf(sequence));
+            if (tooMany || unconfirmedBytes > room.forOpenBytes()) {
+                drop(answers.remove());
+            }
+        } else if (tooMany) {
+            drop(answers.isEmpty() ? unconfirmed.firstKey() : answers.remove());
         }
         return true;
     }
 
+    /** Gives the library nothing, so that a {@link Resend} can do the work over several turns. */
     @Override
     public void get(int first, int last, Collection<String> into) {
-        if (first <= last && last > 0) {
-            long after = indexBase + Math.max(first, 1) - 1;
-            into.addAll(confirmed.subMap(after, false, indexBase + last, true).values());
-            into.addAll(unconfirmed.subMap(after, false, indexBase + last, true).values());
+        if (Math.max(first, 1) <= last) {
+            resender.resend(Math.max(first, 1), last);
         }
     }
 
@@ -183,7 +268,8 @@ final class SessionStore implements MessageStore {
 
     @Override
     public void reset() {
-        trim(confirmed, 0);
+        confirmed.clear();
+        answers.clear();
         indexBase = lastIndex();
         nextSent = 1;
         nextReceived = 1;
@@ -194,8 +280,7 @@ final class SessionStore implements MessageStore {
 
     private void restore(Checkpoint saved) {
         if (saved.format != FORMAT) {
-            throw new IllegalStateException(
-                    "a FIX session is stored in format " + saved.format + "; upgrade this gateway");
+            throw new MalformedException("it is stored in format " + saved.format + "; upgrade this gateway");
         }
         indexBase = saved.indexBase;
         nextSent = saved.nextSent;
@@ -205,9 +290,17 @@ final class SessionStore implements MessageStore {
         localExecutions = saved.localExecutions;
     }
 
-    private void trim(NavigableMap<Long, String> messages, int kept) {
-        while (messages.size() > kept) {
-            notebook.remove(Notebook.Kind.MESSAGE, messages.pollFirstEntry().getKey());
-        }
+    private void keep(long index, DirectBuffer message) {
+        unconfirmed.put(index, message);
+        unconfirmedBytes += bytesOf(message);
+    }
+
+    private void drop(long index) {
+        unconfirmedBytes -= bytesOf(requireNonNull(unconfirmed.remove(index)));
+        notebook.remove(Notebook.Kind.MESSAGE, index);
+    }
+
+    private static long bytesOf(DirectBuffer message) {
+        return (long) message.capacity() + Notebook.NOTE_OVERHEAD_BYTES;
     }
 }

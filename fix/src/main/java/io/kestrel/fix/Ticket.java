@@ -13,7 +13,10 @@ import quickfix.field.OrdStatus;
 
 /** What FIX needs to remember about one request, and about its order if it enters one. */
 final class Ticket {
-    /** The {@link #status} of an order that a replace has ended. It is never sent. */
+    /**
+     * The {@link #status} of an order that a replace has ended. It is never sent. Only sessions stored by 0.1.0 have such
+     * chains of orders, and requests to replace or reduce: a replace is now an amend, which keeps its order.
+     */
     static final char REPLACED = '5';
 
     private static final Codec<String> TEXT = Codec.of(String.class);
@@ -24,7 +27,13 @@ final class Ticket {
     /** The ClOrdID that the request named. For a mass cancel, its MassCancelRequestType. */
     String origClOrdId = "";
 
-    /** A mass cancel takes a request for each instrument, and is reported when the last is accepted. */
+    /** The Account field that the order came with, or empty. */
+    String account = "";
+
+    /** Made by 0.1.0, whose OrderIDs were bare request numbers. They stay as they were published. */
+    boolean bareId;
+
+    /** In 0.1.0 a mass cancel took a request for each instrument, and was reported when the last was accepted. */
     boolean moreParts;
 
     boolean accepted;
@@ -33,13 +42,15 @@ final class Ticket {
 
     /** The first request of the order's chain of replaces. Zero until a replace has entered its order. */
     long orderId;
-    /** The order's present ClOrdID, which a reduction changes. */
+    /** The order's present ClOrdID, which a replace changes. */
     String liveClOrdId = "";
 
     char status = OrdStatus.PENDING_NEW;
     boolean market;
-    /** The latest request to reduce or replace the order. */
+    /** The latest request to replace the order. */
     long amendment;
+    /** The latest request of this connection to cancel it. It is not stored. */
+    long cancel;
 
     long orderLots;
     long openLots;
@@ -56,12 +67,12 @@ final class Ticket {
     }
 
     /** An order that was entered over another protocol. */
-    static Ticket foreign(OmsReply.Order state) {
+    static Ticket foreign(int account, OmsReply.Order state) {
         Request request = new Request();
+        request.account = account;
         request.number = state.request();
         request.instrument = state.instrument();
         request.buy = state.buy();
-        request.price = state.price();
         Ticket order = new Ticket(request, "");
         order.orderId = state.request();
         return order;
@@ -73,6 +84,10 @@ final class Ticket {
 
     boolean isOrder() {
         return orderId != 0;
+    }
+
+    boolean isNamed(String name) {
+        return clOrdId.equals(name) || liveClOrdId.equals(name);
     }
 
     /** Makes this the order that follows {@code replaced}, or the first of its chain. */
@@ -92,6 +107,7 @@ final class Ticket {
 
     /** Takes the engine's view of the order, which knows nothing of the orders that it replaced. */
     void update(OmsReply.Order state) {
+        request.price = state.price();
         openLots = state.open();
         filledLots = carriedLots + state.filled();
         orderLots = filledLots + openLots;
@@ -111,13 +127,16 @@ final class Ticket {
         request.write(out);
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
-        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0))
+        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0) | (bareId ? 0 : 16))
                 .varint(orderId);
         if (isOrder()) {
             TEXT.write(liveClOrdId, out).u8(status).varint(amendment);
             out.varint(orderLots).varint(openLots).varint(filledLots).varint(carriedLots);
             TEXT.write(cost.toString(), out);
             TEXT.write(carriedCost.toString(), out);
+        }
+        if (!bareId) {
+            TEXT.write(account, out);
         }
         return out.view();
     }
@@ -131,6 +150,7 @@ final class Ticket {
         ticket.done = (flags & 2) != 0;
         ticket.market = (flags & 4) != 0;
         ticket.accepted = (flags & 8) != 0;
+        ticket.bareId = (flags & 16) == 0;
         ticket.orderId = in.varint();
         if (ticket.isOrder()) {
             ticket.liveClOrdId = TEXT.read(in);
@@ -143,6 +163,7 @@ final class Ticket {
             ticket.cost = new BigInteger(TEXT.read(in));
             ticket.carriedCost = new BigInteger(TEXT.read(in));
         }
+        ticket.account = ticket.bareId ? "" : TEXT.read(in);
         return ticket;
     }
 }

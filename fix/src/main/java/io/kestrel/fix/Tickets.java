@@ -1,34 +1,53 @@
 package io.kestrel.fix;
 
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Note;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A session's unfinished tickets and its latest finished ones, by request number and by ClOrdID. */
 final class Tickets {
     static final int KEPT_WHEN_DONE = 10_000;
+    /** Of an unfinished ticket with long IDs, in the heap. Its note is smaller. */
+    static final int TICKET_BYTES = 640;
+
+    final Archive finished;
 
     private final Notebook notebook;
+    private final long secret;
     private final NavigableMap<Long, Ticket> unfinished = new TreeMap<>();
-    private final Map<Long, Ticket> finished = new LinkedHashMap<>();
+    /** The unfinished ones, by the ClOrdID that they came with and by the one that a replace has given them. */
     private final Map<String, Ticket> byClOrdId = new HashMap<>();
-    /** Reduced orders, which outlast the ticket that gave them their ClOrdID. */
-    private final Map<String, Ticket> byLiveClOrdId = new HashMap<>();
 
-    /** The accepted cancels, reductions and replaces whose results have yet to come. */
+    private final Set<Long> massCancels = new HashSet<>();
+
+    /** The accepted cancels and replaces whose results have yet to come. */
     private final NavigableMap<Aim, Ticket> aimed =
             new TreeMap<>(Comparator.comparingLong(Aim::target).thenComparingLong(Aim::number));
 
     private record Aim(long target, long number) {}
 
-    Tickets(Notebook notebook) {
+    /** The {@code secret} keeps a trader from choosing ClOrdIDs whose hashes send every look-up through every page. */
+    Tickets(Notebook notebook, long secret) {
         this.notebook = notebook;
-        notebook.take(Notebook.Kind.TICKET, (number, bytes) -> file(Ticket.decode(bytes)));
+        this.secret = secret;
+        finished = new Archive(
+                notebook,
+                Notebook.Kind.TICKET,
+                Notebook.Kind.TICKET_PAGE,
+                KEPT_WHEN_DONE,
+                record -> hashesOf(Ticket.decode(record.value())));
+        notebook.take(Notebook.Kind.TICKET, (number, bytes) -> file(Ticket.decode(bytes), bytes));
+        while (finished.pack()) {}
     }
 
     @Nullable
@@ -41,16 +60,27 @@ final class Tickets {
         return Collections.unmodifiableNavigableMap(unfinished);
     }
 
+    long unfinishedBytes() {
+        return (long) unfinished.size() * TICKET_BYTES;
+    }
+
+    int pendingMassCancels() {
+        return massCancels.size();
+    }
+
     @Nullable
     Ticket get(long number) {
         Ticket ticket = unfinished.get(number);
-        return ticket != null ? ticket : finished.get(number);
+        return ticket != null ? ticket : findFinished(hash(number), record -> record.key() == number);
     }
 
     @Nullable
     Ticket named(String clOrdId) {
-        Ticket order = byLiveClOrdId.get(clOrdId);
-        return order != null ? order : byClOrdId.get(clOrdId);
+        Ticket ticket = byClOrdId.get(clOrdId);
+        return ticket != null
+                ? ticket
+                : findFinished(
+                        hash(clOrdId), record -> Ticket.decode(record.value()).isNamed(clOrdId));
     }
 
     /** Of this session's requests, the one that will reach the order first. */
@@ -60,7 +90,7 @@ final class Tickets {
         return next != null && next.getKey().target() == order ? next.getValue() : null;
     }
 
-    /** The order that a ticket is about, as it now stands after any replaces. */
+    /** The order that a ticket is about, as it now stands. */
     @Nullable
     Ticket orderOf(@Nullable Ticket ticket) {
         Ticket order = ticket;
@@ -75,39 +105,87 @@ final class Tickets {
 
     /** Records a new or changed ticket. */
     void put(Ticket ticket) {
-        file(ticket);
-        notebook.put(Notebook.Kind.TICKET, ticket.number(), ticket.encode());
-        if (finished.size() > KEPT_WHEN_DONE) {
-            remove(finished.values().iterator().next());
+        DirectBuffer bytes = ticket.encode();
+        notebook.put(Notebook.Kind.TICKET, ticket.number(), bytes);
+        file(ticket, bytes);
+        finished.pack();
+    }
+
+    /** The order takes over the ClOrdID and the terms of the replace that has changed it. Both must then be put. */
+    void rename(Ticket order, Ticket replace) {
+        if (!order.liveClOrdId.equals(order.clOrdId)) {
+            byClOrdId.remove(order.liveClOrdId, order);
+        }
+        order.liveClOrdId = replace.clOrdId;
+        if (replace.request.hasPrice()) {
+            order.request.tif = replace.request.tif;
         }
     }
 
-    void rename(Ticket order, String liveClOrdId) {
-        byLiveClOrdId.remove(order.liveClOrdId, order);
-        order.liveClOrdId = liveClOrdId;
-    }
-
+    /** Forgets an unfinished ticket, whose number another client has used. */
     void remove(Ticket ticket) {
-        unfinished.remove(ticket.number());
-        finished.remove(ticket.number());
-        byClOrdId.remove(ticket.clOrdId, ticket);
-        byLiveClOrdId.remove(ticket.liveClOrdId, ticket);
+        unlist(ticket);
         notebook.remove(Notebook.Kind.TICKET, ticket.number());
     }
 
-    private void file(Ticket ticket) {
+    private void file(Ticket ticket, DirectBuffer bytes) {
         if (ticket.done) {
-            unfinished.remove(ticket.number());
+            unlist(ticket);
+            finished.add(new Note(ticket.number(), bytes), hashesOf(ticket));
+            return;
         }
-        (ticket.done ? finished : unfinished).put(ticket.number(), ticket);
+        unfinished.put(ticket.number(), ticket);
         byClOrdId.put(ticket.clOrdId, ticket);
+        if (ticket.isOrder()) {
+            byClOrdId.put(ticket.liveClOrdId, ticket);
+        } else if (ticket.request.action == Action.CANCEL_ALL) {
+            massCancels.add(ticket.number());
+        }
         if (ticket.accepted && ticket.request.hasTarget()) {
-            aimed.compute(
-                    new Aim(ticket.request.target, ticket.number()),
-                    (aim, old) -> ticket.done || ticket.isOrder() ? null : ticket);
+            aimed.compute(aimOf(ticket), (aim, old) -> ticket.isOrder() ? null : ticket);
         }
-        if (ticket.isOrder() && !ticket.liveClOrdId.equals(ticket.clOrdId)) {
-            byLiveClOrdId.put(ticket.liveClOrdId, ticket);
+    }
+
+    private void unlist(Ticket ticket) {
+        unfinished.remove(ticket.number());
+        byClOrdId.remove(ticket.clOrdId, ticket);
+        byClOrdId.remove(ticket.liveClOrdId, ticket);
+        if (ticket.request.hasTarget()) {
+            aimed.remove(aimOf(ticket));
+        } else if (!ticket.isOrder()) {
+            massCancels.remove(ticket.number());
         }
+    }
+
+    private static Aim aimOf(Ticket ticket) {
+        return new Aim(ticket.request.target, ticket.number());
+    }
+
+    private @Nullable Ticket findFinished(int hash, Predicate<Note> test) {
+        Note record = finished.find(hash, test);
+        return record == null ? null : Ticket.decode(record.value());
+    }
+
+    private int[] hashesOf(Ticket ticket) {
+        return ticket.isOrder() && !ticket.liveClOrdId.equals(ticket.clOrdId)
+                ? new int[] {hash(ticket.number()), hash(ticket.clOrdId), hash(ticket.liveClOrdId)}
+                : new int[] {hash(ticket.number()), hash(ticket.clOrdId)};
+    }
+
+    private int hash(String name) {
+        long state = 0;
+        for (int i = 0; i < name.length(); i++) {
+            state = mix(state + name.charAt(i));
+        }
+        return (int) state;
+    }
+
+    private int hash(long number) {
+        return (int) mix(-number);
+    }
+
+    private long mix(long value) {
+        long product = (value ^ secret) * 0x9E3779B97F4A7C15L;
+        return product ^ (product >>> 32);
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.websocket;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.kestrel.protocol.FoldedNumbers;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -27,6 +28,17 @@ final class JsonMessage {
     JsonMessage put(String name, long value) {
         name(name).append(value);
         return this;
+    }
+
+    /** A number that grows with the generation. Where it has to be folded, its whole value follows as a string. */
+    JsonMessage putFolded(String name, long value) {
+        put(name, FoldedNumbers.fold(value));
+        return value < FoldedNumbers.LAP ? this : put(name + "_exact", Long.toString(value));
+    }
+
+    /** The log's time, unless it is the zero of something that 0.1.0 decided. */
+    JsonMessage putTime(long timeMs) {
+        return timeMs == 0 ? this : put("time_ms", timeMs);
     }
 
     JsonMessage put(String name, boolean value) {

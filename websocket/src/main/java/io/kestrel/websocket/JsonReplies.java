@@ -8,25 +8,39 @@ import io.kestrel.protocol.TraderMessage;
 import java.util.List;
 import java.util.Locale;
 
-/** Writes what a trader is told. */
-record JsonReplies(Listings listings) {
+/**
+ * Writes what a trader is told.
+ *
+ * @param folds false for a trader who has shown that it takes 64-bit numbers, by logging on with one
+ */
+record JsonReplies(Listings listings, boolean folds) {
+    JsonMessage loggedOn(int account, TraderMessage.LoggedOn loggedOn) {
+        JsonMessage json =
+                new JsonMessage("logged_on").put("account", account).put("last_request", loggedOn.lastRequest());
+        return cursor(json, "last_report", loggedOn.lastReport(), loggedOn.streamId());
+    }
+
+    JsonMessage heartbeat(long streamId) {
+        return counter(new JsonMessage("heartbeat"), "stream_id", streamId);
+    }
+
+    JsonMessage reportsLost(long afterReport) {
+        return counter(new JsonMessage("reports_lost"), "after_report", afterReport);
+    }
+
     JsonMessage report(Report report, long streamId) {
         JsonMessage json = new JsonMessage(report.kind.name().toLowerCase(Locale.ROOT));
         if (report.kind.isNumbered()) {
-            json.put("report", report.number).put("stream_id", streamId);
+            cursor(json, "report", report.number, streamId).putTime(report.timeMs);
         }
         json.put("request", report.request);
         return switch (report.kind) {
-            case ACCEPTED -> json.put("group", report.group).put("sequence", report.sequence);
+            case ACCEPTED -> place(json, report);
             case REFUSED -> json.put("outcome", report.outcome);
-            case FILL ->
-                execution(json, report)
-                        .put("fill_price", listings.of(report.instrument).price(report.price))
-                        .put("maker", report.maker);
+            case FILL -> fill(json, report);
             case CANCELLED, REDUCED, AMENDED -> execution(json, report).put("cause", report.cause);
             case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
-            case RESENT ->
-                json.put("outcome", report.outcome).put("group", report.group).put("sequence", report.sequence);
+            case RESENT -> place(json.put("outcome", report.outcome), report);
             case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);
             case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED ->
                 throw new IllegalStateException("a trader was sent " + report);
@@ -34,10 +48,8 @@ record JsonReplies(Listings listings) {
     }
 
     JsonMessage snapshot(TraderMessage.Snapshot part) {
-        JsonMessage json = new JsonMessage("snapshot")
-                .put("last_request", part.lastRequest())
-                .put("last_report", part.lastReport())
-                .put("stream_id", part.streamId());
+        JsonMessage json = new JsonMessage("snapshot").put("last_request", part.lastRequest());
+        cursor(json, "last_report", part.lastReport(), part.streamId());
         return balances(orders(json, part.orders()), part.balances()).put("more", part.more());
     }
 
@@ -56,7 +68,7 @@ record JsonReplies(Listings listings) {
         } else if (reply instanceof OmsReply.Balances page) {
             return balances(new JsonMessage("balances"), page.balances()).put("more", page.more());
         } else if (reply instanceof OmsReply.OpenOrders page) {
-            return orders(new JsonMessage("orders").put("last_report", page.lastReport()), page.orders())
+            return orders(counter(new JsonMessage("orders"), "last_report", page.lastReport()), page.orders())
                     .put("more", page.more());
         } else if (reply instanceof OmsReply.OrderState state) {
             JsonMessage json = new JsonMessage("order").put("stage", state.stage());
@@ -65,6 +77,25 @@ record JsonReplies(Listings listings) {
                     state.order());
         }
         return new JsonMessage("failed").put("detail", ((OmsReply.Failed) reply).cause());
+    }
+
+    private JsonMessage counter(JsonMessage json, String name, long value) {
+        return folds ? json.putFolded(name, value) : json.put(name, value);
+    }
+
+    private JsonMessage cursor(JsonMessage json, String reportName, long report, long streamId) {
+        return counter(counter(json, reportName, report), "stream_id", streamId);
+    }
+
+    private JsonMessage place(JsonMessage json, Report report) {
+        return counter(json.put("group", report.group), "sequence", report.sequence);
+    }
+
+    private JsonMessage fill(JsonMessage json, Report report) {
+        execution(json, report)
+                .put("fill_price", listings.of(report.instrument).price(report.price))
+                .put("maker", report.maker);
+        return report.timeMs == 0 ? json : json.put("trade_id", report.tradeId().toString());
     }
 
     private JsonMessage execution(JsonMessage json, Report report) {

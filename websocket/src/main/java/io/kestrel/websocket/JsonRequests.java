@@ -23,6 +23,7 @@ final class JsonRequests {
     private static final long MAX_CLIENT = (1L << (Long.SIZE - Submission.ATTEMPT_BITS)) - 1;
     private static final long MAX_ATTEMPT = (1L << Submission.ATTEMPT_BITS) - 1;
     private static final int DEFAULT_HEARTBEAT_MS = 5_000;
+    private static final int UNLISTED = Instrument.MAX_ID + 1;
 
     private JsonRequests() {}
 
@@ -47,18 +48,22 @@ final class JsonRequests {
      * and uses up its number, so the requests that are already on their way behind it still follow on.
      */
     static Request request(Action action, Fields fields, int account, Listings listings) {
-        Listed listed = listings.of(fields.text("symbol"));
+        boolean everywhere = action == Action.CANCEL_ALL && !fields.has("symbol");
+        Listed listed = everywhere ? Listed.UNKNOWN : listings.of(fields.text("symbol"));
         Request request = new Request();
         request.account = account;
         request.action = action;
         request.number = fields.number("request", 1, Long.MAX_VALUE);
-        request.instrument = listed.id();
+        // To a cancel_all, zero means every instrument.
+        request.instrument = action == Action.CANCEL_ALL && !everywhere && listed.id() == 0 ? UNLISTED : listed.id();
         if (request.entersOrder()) {
             request.buy = fields.choice("side", SIDES) == 0;
+        }
+        if (request.hasPrice()) {
             request.tif = fields.has("tif") ? TIF_VALUES.get(fields.choice("tif", TIFS)) : TimeInForce.GTC;
             request.price = listed.ticks(fields.text("price"));
         }
-        if (request.entersOrder() || action == Action.REDUCE) {
+        if (request.hasPrice() || action == Action.REDUCE) {
             request.quantity = listed.lots(fields.text("quantity"));
         }
         if (request.hasTarget()) {
@@ -73,6 +78,7 @@ final class JsonRequests {
             case "cancel" -> Action.CANCEL;
             case "reduce" -> Action.REDUCE;
             case "replace" -> Action.REPLACE;
+            case "amend" -> Action.AMEND;
             case "cancel_all" -> Action.CANCEL_ALL;
             default -> null;
         };

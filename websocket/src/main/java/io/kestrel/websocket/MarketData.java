@@ -5,11 +5,8 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,12 +16,16 @@ public final class MarketData {
     private static final long SWEEP_NS = 1_000_000_000;
     /** Keeps pages from delaying the loop's orders when many subscribe at once. */
     private static final int PAGES_PER_CYCLE = 4;
+    /** How many subscribers a cycle asks whether they have room for a page. */
+    private static final int LOOKS_PER_CYCLE = 256;
+    /** Updates that have not gone by then wait for the next cycle, and cover more. */
+    private static final long PUBLISHING_NS = 2_000_000;
 
     private final Platform platform;
     private final Key nodeKey;
     private final Map<Integer, BookFeed> feeds = new TreeMap<>();
     private final Map<Integer, Topic> topics = new HashMap<>();
-    private final Deque<Topic> changed = new ArrayDeque<>();
+    private final Set<Topic> changed = new LinkedHashSet<>();
     private final Set<Topic.Subscriber> awaitingPages = new LinkedHashSet<>();
     private ClusterConfig config;
     private long sweptNs;
@@ -46,14 +47,15 @@ public final class MarketData {
         for (BookFeed feed : feeds.values()) {
             feed.poll(nowNs);
         }
-        while (!changed.isEmpty()) {
-            changed.remove().publish();
+        long endNs = changed.isEmpty() ? 0 : platform.nanoTime() + PUBLISHING_NS;
+        while (!changed.isEmpty() && platform.nanoTime() < endNs) {
+            takeFirst(changed).publish();
         }
         if (nowNs - sweptNs > SWEEP_NS) {
             sweptNs = nowNs;
             topics.values().removeIf(topic -> topic.dropIfUnused(nowNs));
         }
-        return !awaitingPages.isEmpty() && sendPages();
+        return sendPages() || !changed.isEmpty();
     }
 
     /** Starts with a new snapshot, whether or not the connection was subscribed. */
@@ -96,15 +98,23 @@ public final class MarketData {
     }
 
     private boolean sendPages() {
-        List<Topic.Subscriber> turn = awaitingPages.stream()
-                .filter(Topic.Subscriber::hasRoomForPage)
-                .limit(PAGES_PER_CYCLE)
-                .toList();
-        for (Topic.Subscriber subscriber : turn) {
-            if (awaitingPages.remove(subscriber) && subscriber.sendPage()) {
+        int pages = 0;
+        for (int looks = Math.min(awaitingPages.size(), LOOKS_PER_CYCLE);
+                looks > 0 && pages < PAGES_PER_CYCLE;
+                looks--) {
+            Topic.Subscriber subscriber = takeFirst(awaitingPages);
+            boolean hasRoom = subscriber.hasRoomForPage();
+            pages += hasRoom ? 1 : 0;
+            if (!hasRoom || subscriber.sendPage()) {
                 awaitingPages.add(subscriber);
             }
         }
-        return !turn.isEmpty();
+        return pages > 0;
+    }
+
+    private static <T> T takeFirst(Set<T> queue) {
+        T first = queue.iterator().next();
+        queue.remove(first);
+        return first;
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.client.Book;
 import io.kestrel.client.BookFeed;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.TradeId;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -29,7 +30,7 @@ final class Topic implements BookFeed.Listener {
 
     private record Level(boolean buy, long price) {}
 
-    private record Print(long streamId, boolean takerBuys, long price, long lots) {}
+    private record Print(long streamId, boolean takerBuys, long price, long lots, long timeMs, TradeId id) {}
 
     private final MarketData market;
     private final Listed listed;
@@ -91,7 +92,13 @@ final class Topic implements BookFeed.Listener {
         }
         changed.add(new Level(change.buy, change.price));
         if (change.kind == BookChange.Kind.TRADED) {
-            trades.add(new Print(streamId, !change.buy, change.price, change.lots));
+            trades.add(new Print(
+                    streamId,
+                    !change.buy,
+                    change.price,
+                    change.lots,
+                    change.timeMs,
+                    change.tradeId(listed.matchingGroup())));
         }
         if (changed.size() + trades.size() >= ITEMS_PER_MESSAGE) {
             publish();
@@ -111,22 +118,26 @@ final class Topic implements BookFeed.Listener {
         }
         lastUpdate++;
         JsonMessage update = withLevels("book_update", List.copyOf(changed));
-        String text = update.put(
-                        "trades",
-                        trades,
-                        trade -> update.put("id", trade.streamId)
-                                .put("side", trade.takerBuys ? "buy" : "sell")
-                                .put("price", listed.price(trade.price))
-                                .put("quantity", listed.quantity(trade.lots)))
-                .toString();
+        String text = update.put("trades", trades, trade -> put(trade, update)).toString();
         changed.clear();
         trades.clear();
         for (Subscriber subscriber : List.copyOf(subscribers.values())) {
-            if (subscriber.connection.queuedBytes() > MAX_UNREAD_BYTES) {
-                end(subscriber.connection, "over " + MAX_UNREAD_BYTES + " bytes are unread");
+            long limitBytes = subscriber.unreadLimitBytes();
+            if (subscriber.connection.queuedBytes() > limitBytes) {
+                end(subscriber.connection, "over " + limitBytes + " bytes are unread");
             } else if (subscriber.started) {
                 subscriber.connection.send(text);
             }
+        }
+    }
+
+    private void put(Print trade, JsonMessage update) {
+        update.putFolded("id", trade.streamId)
+                .put("side", trade.takerBuys ? "buy" : "sell")
+                .put("price", listed.price(trade.price))
+                .put("quantity", listed.quantity(trade.lots));
+        if (trade.timeMs != 0) {
+            update.putTime(trade.timeMs).put("trade_id", trade.id.toString());
         }
     }
 
@@ -158,7 +169,11 @@ final class Topic implements BookFeed.Listener {
         }
 
         boolean hasRoomForPage() {
-            return connection.queuedBytes() < MAX_UNREAD_BYTES / 4;
+            return connection.queuedBytes() < unreadLimitBytes() / 4;
+        }
+
+        private long unreadLimitBytes() {
+            return Math.min(MAX_UNREAD_BYTES, connection.unreadLimitBytes());
         }
 
         /** Sends the next levels, bids before asks, and returns whether there are more. */

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.Pulse;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Listed;
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
@@ -25,16 +27,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */
 final class WebSocketConnection extends TextConnection<Fields> {
+    /** Generous, since FIX sessions count on the same pool's floors. */
+    private static final long SUBSCRIPTION_BYTES = 512;
+
+    private final MemoryPool.Share memory;
     private final Report report = new Report();
     private final MarketData market;
     private final Set<Integer> subscribed = new HashSet<>();
     private @Nullable Pulse pulse;
     private @Nullable JsonReplies replies;
     private boolean upgraded;
+    private boolean folds;
 
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel, Fields.class);
         this.market = market;
+        this.memory = server.memory().sessionState().new Share();
     }
 
     @Override
@@ -50,7 +58,8 @@ final class WebSocketConnection extends TextConnection<Fields> {
         String key = message.text("key");
         TraderMessage.Logon logon = JsonRequests.logon(message, server.loop().random());
         message.requireNoMore();
-        logOn(key, logon);
+        folds = Math.max(logon.lastReport(), logon.streamId()) < FoldedNumbers.LAP;
+        logOn(key, logon, 0);
         if (!isClosed()) {
             pulse = new Pulse(
                     server.loop(),
@@ -61,17 +70,20 @@ final class WebSocketConnection extends TextConnection<Fields> {
         }
     }
 
+    @Override
+    public ReportCursor resolve(ReportCursor given, ReportCursor latest) {
+        return new ReportCursor(
+                FoldedNumbers.unfold(given.lastReport(), latest.lastReport()),
+                FoldedNumbers.unfold(given.streamId(), latest.streamId()));
+    }
+
     /** Whatever the account has ordered so far was listed before this moment, so every report finds its symbol. */
     @Override
     public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
         refreshListings(() -> {
-            replies = new JsonReplies(session().listings());
+            replies = new JsonReplies(session().listings(), folds);
             session().sendReportsAfter(asked);
-            send(new JsonMessage("logged_on")
-                    .put("account", session().account())
-                    .put("last_request", loggedOn.lastRequest())
-                    .put("last_report", loggedOn.lastReport())
-                    .put("stream_id", loggedOn.streamId()));
+            send(replies.loggedOn(session().account(), loggedOn));
         });
     }
 
@@ -99,7 +111,9 @@ final class WebSocketConnection extends TextConnection<Fields> {
             String symbol = message.text("symbol");
             message.requireNoMore();
             setSubscribed(symbol, type.equals("subscribe"));
-        } else if (!type.equals("heartbeat")) {
+        } else if (type.equals("heartbeat")) {
+            session().onWaste();
+        } else {
             OmsCall.Query query = JsonRequests.query(type, message, session().account());
             long id = message.number("id", 0, Long.MAX_VALUE, 0);
             message.requireNoMore();
@@ -113,7 +127,6 @@ final class WebSocketConnection extends TextConnection<Fields> {
     @Override
     protected void afterTurn() {
         if (pulse != null) {
-
             pulse.setDeaf(isDeaf());
         }
     }
@@ -126,7 +139,7 @@ final class WebSocketConnection extends TextConnection<Fields> {
     @Override
     public void send(TraderMessage message) {
         if (message instanceof TraderMessage.ReportsLost lost) {
-            send(new JsonMessage("reports_lost").put("after_report", lost.afterReport()));
+            send(requireNonNull(replies).reportsLost(lost.afterReport()));
         } else {
             send(requireNonNull(replies).snapshot((TraderMessage.Snapshot) message));
         }
@@ -135,6 +148,8 @@ final class WebSocketConnection extends TextConnection<Fields> {
     @Override
     protected void onClose(TraderMessage.Closed closed) {
         subscribed.forEach(instrument -> market.unsubscribe(instrument, this));
+        subscribed.clear();
+        memory.hold(0);
         if (pulse != null) {
             pulse.stop();
         }
@@ -151,25 +166,37 @@ final class WebSocketConnection extends TextConnection<Fields> {
             return;
         }
         Listed listed = session().listings().of(symbol);
+        boolean again = subscribed.contains(listed.id());
         if (listed.id() == 0) {
-            send(new JsonMessage("failed").put("symbol", symbol).put("detail", "no instrument has this symbol"));
-        } else if (wanted) {
-            subscribed.add(listed.id());
-            market.subscribe(listed, this);
-        } else {
+            refuse(symbol, "no instrument has this symbol");
+        } else if (!wanted) {
             subscribed.remove(listed.id());
             market.unsubscribe(listed.id(), this);
             send(new JsonMessage("unsubscribed").put("symbol", symbol));
+        } else if (again
+                || subscribed.size() * SUBSCRIPTION_BYTES
+                        < MemoryPool.allowance(memory.pool().freeBytes())) {
+            subscribed.add(listed.id());
+            market.subscribe(listed, this);
+        } else {
+            refuse(symbol, "this gateway has no room for more subscriptions of yours");
+        }
+        memory.hold(subscribed.size() * SUBSCRIPTION_BYTES);
+        if (again || !subscribed.contains(listed.id())) {
+            session().onWaste();
         }
     }
 
+    private void refuse(String symbol, String detail) {
+        send(new JsonMessage("failed").put("symbol", symbol).put("detail", detail));
+    }
+
     private void beat() {
-        JsonMessage heartbeat = new JsonMessage("heartbeat");
         if (!session().closeIfSwamped()) {
             send(
                     replies == null
-                            ? heartbeat
-                            : heartbeat.put("stream_id", session().streamId()));
+                            ? new JsonMessage("heartbeat")
+                            : replies.heartbeat(session().streamId()));
         }
     }
 

@@ -4,18 +4,28 @@ import io.kestrel.protocol.Instrument;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.regex.Pattern;
 
 /** An instrument as people see it: a symbol, and exact decimals in place of ticks and lots. */
-public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int matchingGroup) {
+public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int matchingGroup, boolean retired) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0);
+    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0, false);
 
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40}");
 
     public static Listed of(Instrument one) {
+        return of(one, false);
+    }
+
+    static Listed of(Instrument one, boolean retired) {
         return new Listed(
-                one.id(), one.symbol(), new BigDecimal(one.tick()), new BigDecimal(one.lot()), one.matchingGroup());
+                one.id(),
+                one.symbol(),
+                new BigDecimal(one.tick()),
+                new BigDecimal(one.lot()),
+                one.matchingGroup(),
+                retired);
     }
 
     /** Zero, which order management refuses, unless the text is a whole number of ticks that fits 63 bits. */
@@ -47,6 +57,20 @@ public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int
                 : tick.multiply(new BigDecimal(cost))
                         .divide(BigDecimal.valueOf(lots), MathContext.DECIMAL128)
                         .toPlainString();
+    }
+
+    /**
+     * The same in at most this many digits, leading zeros included unless the tick has more decimals than would be left.
+     */
+    public String averagePrice(BigInteger cost, long lots, int digits) {
+        if (lots == 0) {
+            return "0";
+        }
+        BigDecimal total = tick.multiply(new BigDecimal(cost));
+        BigDecimal average = total.divide(BigDecimal.valueOf(lots), new MathContext(digits, RoundingMode.HALF_EVEN));
+        int decimals = Math.max(digits - 1, tick.scale());
+        return (average.scale() > decimals ? average.setScale(decimals, RoundingMode.HALF_EVEN) : average)
+                .toPlainString();
     }
 
     /** What an order's fills have cost, in ticks, from the fields that reports and queries give. */

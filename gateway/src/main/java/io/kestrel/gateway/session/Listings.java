@@ -8,7 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** A loop's copy of one group's instruments. A listing never changes, so the copy can only lack new ones. */
+/** A loop's copy of one group's instruments. A listing changes only if it is retired and a new one takes its symbol. */
 public final class Listings {
     private final OmsGroup group;
     private final Map<String, Listed> bySymbol = new HashMap<>();
@@ -27,6 +27,12 @@ public final class Listings {
 
     public Listed of(int id) {
         return byId.getOrDefault(id, Listed.UNKNOWN);
+    }
+
+    /** Whether a refresh could find another instrument for the symbol. */
+    public boolean mayBeStale(String symbol) {
+        Listed listed = of(symbol);
+        return listed.id() == 0 || listed.retired();
     }
 
     /** Runs {@code then} once the copy has all that was listed before this call. Callers share the questions. */
@@ -55,7 +61,7 @@ public final class Listings {
             int lastId = id;
             for (OmsReply.Listing listing : page.listings()) {
                 Instrument one = listing.instrument();
-                Listed listed = Listed.of(one);
+                Listed listed = Listed.of(one, listing.terms().retired());
                 bySymbol.put(one.symbol(), listed);
                 byId.put(one.id(), listed);
                 lastId = one.id();

@@ -25,27 +25,36 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter implements TraderPort {
-    private static final long LOGON_NS = 5_000_000_000L;
+    private static final long LOGON_MS = 5_000;
     private static final long LINGER_MS = 2_000;
     private static final int MESSAGES_PER_TURN = 64;
+    private static final long TURN_NS = 1_000_000;
+    /** Nothing tells of a socket's progress below its watermark, so a long queue is looked at this often. */
+    private static final long QUEUE_WATCH_NS = 20_000_000;
 
     protected final TextServer server;
 
     private final Channel channel;
     private final Class<M> type;
     private final ArrayDeque<M> inbox = new ArrayDeque<>();
+    private final MemoryPool.Share unread;
     private @Nullable Session session;
+    private boolean greeted;
+    private boolean queueWatched;
     private boolean due;
     private boolean paused;
     private boolean awaitingListings;
     private boolean headLookedUp;
-    private boolean closed;
+    /** A worker may ask, to skip what is no longer wanted. */
+    private volatile boolean closed;
 
     protected TextConnection(TextServer server, Channel channel, Class<M> type) {
         this.server = server;
         this.channel = channel;
         this.type = type;
-        server.sessions().timers().at(server.loop().nanoTime() + LOGON_NS, () -> {
+        this.unread = server.memory().unread().new Share();
+        channel.closeFuture().addListener(gone -> unread.hold(0));
+        unlessGoneWithin(LOGON_MS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
             }
@@ -70,7 +79,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Writes what the protocol can say about the end. */
     protected abstract void onClose(TraderMessage.Closed cause);
 
-    protected final void logOn(String key, TraderMessage.Logon logon) {
+    /** Checks the key at once, and ousts the account's older connection after the delay. */
+    protected final void logOn(String key, TraderMessage.Logon logon, long delayMs) {
         logon.requireSupported();
         Identity identity;
         try {
@@ -79,7 +89,15 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             end(CloseCause.NOT_ALLOWED, String.valueOf(e.getMessage()));
             return;
         }
-        session = server.sessions().logOn(identity, logon, this);
+        String refusal = channel.attr(TextServer.PLACE).get().logOn(identity);
+        Runnable start = () -> session = closed ? null : server.sessions().logOn(identity, logon, this);
+        if (!refusal.isEmpty()) {
+            end(CloseCause.UNAVAILABLE, refusal);
+        } else if (delayMs == 0) {
+            start.run();
+        } else {
+            unlessGoneWithin(delayMs, start);
+        }
     }
 
     protected final Session session() {
@@ -100,7 +118,26 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Whether the peer's silence is this side's doing. */
     protected final boolean isDeaf() {
-        return !inbox.isEmpty() || !channel.isWritable();
+        return !inbox.isEmpty() || !hasRoomToWrite();
+    }
+
+    /** The most that this trader should leave unread, which is less the more the others do. */
+    public final long unreadLimitBytes() {
+        return MemoryPool.allowance(unread.pool().freeBytes());
+    }
+
+    protected final boolean hasRoomToWrite() {
+        return channel.isWritable() && unreadBytes() < unreadLimitBytes();
+    }
+
+    protected final Channel channel() {
+        return channel;
+    }
+
+    /** Runs a task later. A connection that goes first is not kept in memory for it. */
+    protected final void unlessGoneWithin(long delayMs, Runnable task) {
+        var timer = channel.eventLoop().schedule(() -> server.loop().guard(task), delayMs, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(gone -> timer.cancel(false));
     }
 
     protected final void write(Object message) {
@@ -129,6 +166,10 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     @Override
     public long queuedBytes() {
+        return unreadBytes();
+    }
+
+    private long unreadBytes() {
         return channel.isWritable()
                 ? TextServer.UNREAD_BYTES.high() - channel.bytesBeforeUnwritable()
                 : TextServer.UNREAD_BYTES.high();
@@ -148,7 +189,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         // Behind what is queued, and after this call: closing a channel calls its handlers.
         channel.eventLoop()
                 .execute(() -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(flushed -> channel.close()));
-        channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+        unlessGoneWithin(LINGER_MS, channel::close);
     }
 
     @Override
@@ -196,25 +237,38 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (!closed) {
             afterTurn();
             channel.flush();
+            watchQueue();
             channel.config().setAutoRead(!isDeaf());
         }
     }
 
+    private void watchQueue() {
+        long bytes = channel.isActive() ? unreadBytes() : 0;
+        unread.hold(bytes);
+        if (bytes >= MemoryPool.FLOOR_BYTES && !queueWatched) {
+            queueWatched = true;
+            server.sessions().timers().at(server.loop().nanoTime() + QUEUE_WATCH_NS, () -> {
+                queueWatched = false;
+                serveSoon();
+            });
+        }
+    }
+
     private void takeMessages() {
-        if (session == null && !inbox.isEmpty()) {
+        if (!greeted && !inbox.isEmpty()) {
+            greeted = true;
             onFirst(inbox.remove());
         }
+        long endNs = inbox.isEmpty() ? 0 : server.loop().nanoTime() + TURN_NS;
         for (int taken = 0;
-                !inbox.isEmpty() && !paused && !awaitingListings && channel.isWritable() && isReady();
+                !inbox.isEmpty() && !paused && !awaitingListings && hasRoomToWrite() && isReady();
                 taken++) {
-            if (taken == MESSAGES_PER_TURN) {
+            if (taken == MESSAGES_PER_TURN || (taken > 0 && server.loop().nanoTime() > endNs)) {
                 serveSoon();
                 return;
             }
             String symbol = symbolOf(inbox.element());
-            if (!headLookedUp
-                    && !symbol.isEmpty()
-                    && session().listings().of(symbol).id() == 0) {
+            if (!headLookedUp && !symbol.isEmpty() && session().listings().mayBeStale(symbol)) {
                 headLookedUp = true;
                 refreshListings(() -> {});
             } else {

@@ -6,16 +6,20 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -29,19 +33,25 @@ public final class TextServer {
     /** A connection with this much unread is not read either. Reports are held back well before. */
     static final WriteBufferWaterMark UNREAD_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
 
-    private static final int MAX_CONNECTIONS = 4_096;
+    static final AttributeKey<PortQuota.Place> PLACE = AttributeKey.valueOf("place");
+
+    /** One read at a time, of at most this much, bounds the messages that wait for their turn. */
+    private static final int READ_BYTES = 16 << 10;
+    /** After this long the loop's other work comes first. */
+    private static final long TURN_NS = 2_000_000;
 
     private final EventLoop loop;
     private final Keys keys;
     private final Sessions sessions;
+    private final TextMemory memory;
     private final ArrayDeque<TextConnection<?>> due = new ArrayDeque<>();
-    private int connections;
 
     /** Call it on the loop, after the duty cycle that polls the sessions has been added. */
-    public TextServer(EventLoop loop, Keys keys, Sessions sessions) {
+    public TextServer(EventLoop loop, Keys keys, Sessions sessions, TextMemory memory) {
         this.loop = loop;
         this.keys = keys;
         this.sessions = sessions;
+        this.memory = memory;
         loop.add(nowNs -> serveDue());
     }
 
@@ -59,7 +69,7 @@ public final class TextServer {
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new Dealer(among, encryption, protocol))
+                .handler(new Dealer(among, new PortQuota(memory.sessionsPerPort()), encryption, protocol))
                 // The bootstrap insists on one, although the dealer lets no connection through to it.
                 .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address.host(), address.port());
@@ -84,18 +94,24 @@ public final class TextServer {
         return sessions;
     }
 
+    public TextMemory memory() {
+        return memory;
+    }
+
     void serveSoon(TextConnection<?> connection) {
         due.add(connection);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void admit(Channel channel, @Nullable SslContext encryption, Consumer<ChannelPipeline> protocol) {
-        if (connections >= MAX_CONNECTIONS) {
-            channel.close();
-            return;
-        }
-        connections++;
-        channel.closeFuture().addListener(closed -> connections--);
+    private void admit(
+            SocketChannel channel,
+            PortQuota quota,
+            @Nullable SslContext encryption,
+            Consumer<ChannelPipeline> protocol) {
+        PortQuota.Place place = quota.enter(channel.remoteAddress().getHostString(), channel::close);
+        channel.attr(PLACE).set(place);
+        channel.closeFuture().addListener(closed -> place.leave());
+        channel.pipeline().addLast(new ReadGate());
         if (encryption != null) {
             channel.pipeline().addLast(encryption.newHandler(channel.alloc()));
         }
@@ -105,24 +121,38 @@ public final class TextServer {
     /** Reports that there is more whenever it has done something, so that the sessions send it without a wait. */
     private boolean serveDue() {
         int count = due.size();
-        for (int i = 0; i < count; i++) {
+        long endNs = count == 0 ? 0 : loop.nanoTime() + TURN_NS;
+        for (int i = 0; i < count && (i == 0 || loop.nanoTime() < endNs); i++) {
             due.remove().serve();
         }
         return count > 0;
     }
 
+    /** Codecs ask for more when a read gave no message, so pings could be read while their answers pile up. */
+    private static final class ReadGate extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void read(ChannelHandlerContext context) {
+            if (context.channel().config().isAutoRead()) {
+                context.read();
+            }
+        }
+    }
+
     /** Hands each accepted connection to the next server's loop. */
     private static final class Dealer extends ChannelInboundHandlerAdapter {
         private final List<TextServer> servers;
+        private final PortQuota quota;
         private final @Nullable SslContext encryption;
         private final BiConsumer<TextServer, ChannelPipeline> protocol;
         private int turn;
 
         Dealer(
                 List<TextServer> servers,
+                PortQuota quota,
                 @Nullable SslContext encryption,
                 BiConsumer<TextServer, ChannelPipeline> protocol) {
             this.servers = servers;
+            this.quota = quota;
             this.encryption = encryption;
             this.protocol = protocol;
         }
@@ -133,10 +163,13 @@ public final class TextServer {
             turn = (turn + 1) % servers.size();
             Channel channel = (Channel) accepted;
             channel.config().setWriteBufferWaterMark(UNREAD_BYTES).setOption(ChannelOption.TCP_NODELAY, true);
-            channel.pipeline().addLast(new ChannelInitializer<>() {
+            channel.config()
+                    .setRecvByteBufAllocator(
+                            new AdaptiveRecvByteBufAllocator(64, 2_048, READ_BYTES).maxMessagesPerRead(1));
+            channel.pipeline().addLast(new ChannelInitializer<SocketChannel>() {
                 @Override
-                protected void initChannel(Channel registered) {
-                    server.admit(registered, encryption, pipeline -> protocol.accept(server, pipeline));
+                protected void initChannel(SocketChannel registered) {
+                    server.admit(registered, quota, encryption, pipeline -> protocol.accept(server, pipeline));
                 }
             });
             var unused = server.loop.netty().register(channel);

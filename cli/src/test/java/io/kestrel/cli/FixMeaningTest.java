@@ -1,0 +1,211 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Trader;
+import io.kestrel.operations.Await;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.TimeInForce;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Orders mean what FIX 4.4 says, as a second engine sees them. */
+class FixMeaningTest extends SharedVenue {
+    @Test
+    void aReplaceThatCrossesAFillNeverFillsPastOrderQty() throws Exception {
+        try (var fix = afresh(1);
+                Trader seller = venue.trader(2)) {
+            String order = "55=I1 54=1 40=2 38=10 ";
+            fix.send("D", order + "11=a 44=100");
+            fix.expect("150=0");
+            for (Member node : venue.cluster.config().members("bus-1")) {
+                venue.cluster.process(node.name()).kill();
+                venue.cluster.process(node.name()).awaitExit();
+            }
+            try {
+                seller.sell(1, 100, 4, TimeInForce.IOC).get();
+                fix.send("G", order + "11=b 41=a 44=101");
+                assertThat(Await.until(
+                                TestCluster.PATIENCE, () -> venue.orders(1).lastRequest() == 2))
+                        .isTrue();
+            } finally {
+                venue.cluster.up();
+            }
+            fix.expect("150=F 11=a 14=4 151=6");
+            fix.expect("150=5 39=1 11=b 41=a 37=1-1 38=10 44=101 14=4 151=6 6=100");
+            seller.sell(1, 100, 50, TimeInForce.IOC).get();
+            fix.expect("150=F 39=2 11=b 38=10 32=6 14=10 6=100.6");
+        }
+    }
+
+    @Test
+    void aReplaceToNoMoreThanHasFilledCancels() throws Exception {
+        try (var fix = afresh(3);
+                Trader seller = venue.trader(4)) {
+            String order = "55=I2 54=1 40=2 ";
+            fix.send("D", order + "11=a 44=100 38=10 18=6");
+            fix.expect("150=0 59=1 18=6");
+            seller.sell(2, 100, 4, TimeInForce.IOC).get();
+            fix.expect("150=F");
+            fix.send("G", order + "11=b 41=a 44=100 38=10 59=3");
+            fix.expect("35=9 11=b 39=1 102=99 434=2");
+            fix.send("G", order + "11=c 41=a 44=99 38=4");
+            fix.expect("150=4 39=4 11=c 41=a 14=4 151=0 44=100");
+        }
+    }
+
+    @Test
+    void aCancelBehindARefusedReplaceCancels() throws Exception {
+        try (var fix = afresh(5)) {
+            String order = "55=I1 54=1 ";
+            for (String named : new String[] {"order", "replace"}) {
+                fix.send("D", order + "40=2 44=1 38=8 11=" + named + "-order");
+                fix.expect("150=0");
+                fix.send(
+                        "G",
+                        order + "40=2 44=2 38=" + AccessCluster.FUNDS + " 11=%s-replace 41=%<s-order".formatted(named));
+                fix.send("F", order + "11=%s-cancel 41=%<s-%<s".formatted(named));
+                fix.expect("35=9 39=0 434=2 58=insufficient_funds");
+                fix.expect("150=4 38=8 11=" + named + "-cancel");
+            }
+            assertThat(venue.orders(5).orders()).isEmpty();
+        }
+    }
+
+    @Test
+    void aMassCancelOfAllTakesOtherProtocolsOrders() throws Exception {
+        try (Trader binary = venue.trader(6)) {
+            binary.buy(1, 1, 1, TimeInForce.GTC).get();
+            binary.buy(3, 1, 1, TimeInForce.GTC).get();
+        }
+        try (var fix = afresh(6)) {
+            fix.send("q", "11=none 530=1 55=NONE");
+            fix.expect("35=r 531=0 532=1");
+            fix.send("q", "11=all 530=7");
+            assertThat(List.of(fix.expect(""), fix.expect(""), fix.expect("")))
+                    .map(message -> message.get(37) + " " + message.getOrDefault(531, message.get(150)))
+                    .containsExactlyInAnyOrder("6-1 4", "6-2 4", "6-3 7");
+        }
+        assertThat(venue.orders(6).orders()).isEmpty();
+    }
+
+    @Test
+    void aLogonThatOnlyLooksLeavesCancelOnDisconnectArmed() throws Exception {
+        try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 7, "8013=Y")) {
+            fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1");
+            fix.expect("150=0");
+            logOn(7, 2, "").close();
+            venue.awaitNoOrders(7);
+        }
+    }
+
+    @Test
+    void reportsCarryTheFieldsThatABackOfficeBooks() throws Exception {
+        try (var fix = afresh(8);
+                JsonTrader maker = logOn(9, 1, "");
+                JsonTrader watcher = logOn(10, 2, "")) {
+            for (int lots = 1; lots <= 2; lots++) {
+                maker.send("{'type':'new','request':%d,'symbol':'I4','side':'sell','price':'100%<d','quantity':'%<d'}"
+                                .formatted(lots))
+                        .expect("{'type':'accepted'}");
+            }
+            watcher.send("{'type':'subscribe','symbol':'I4'}").expect("{'type':'book_snapshot'}");
+            fix.send("D", "11=a 1=desk-7 55=I4 54=1 40=1 44=2000 38=3 59=0");
+            assertThat(fix.expect("150=0 37=8-1 1=desk-7 59=3")).containsKey(60);
+            Map<Integer, String> fill = fix.expect("150=F 1=desk-7 59=3");
+            fix.expect("150=F 39=2 6=1001.66666666667");
+
+            JsonNode made = maker.expect("{'type':'fill','trade_id':'" + fill.get(527) + "'}");
+            assertThat(fill.get(527)).matches("1-1-[0-9]+");
+            assertThat(DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS")
+                            .withZone(ZoneOffset.UTC)
+                            .format(Instant.ofEpochMilli(made.get("time_ms").asLong())))
+                    .isEqualTo(fill.get(60));
+            JsonNode print = watcher.expect("{'type':'book_update'}").at("/trades/0");
+            assertThat(print.get("trade_id").asText()).isEqualTo(fill.get(527));
+            assertThat(print.get("time_ms").asLong())
+                    .isEqualTo(made.get("time_ms").asLong());
+        }
+    }
+
+    @Test
+    void termsThatCannotBeKeptAreRejected() throws Exception {
+        try (var fix = afresh(11)) {
+            for (String term : new String[] {"59=0", "59=6", "210=1", "168=20991231-00:00:00"}) {
+                fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=7 " + term);
+                assertThat(fix.expect("150=8 39=8 103=11 1=11 38=7 44=1 151=0")).containsKey(60);
+            }
+        }
+        assertThat(venue.orders(11).lastRequest()).isZero();
+    }
+
+    @Test
+    void nextExpectedMsgSeqNumBringsTheMissedFills() throws Exception {
+        var first = restingBuy(12, 3, 700);
+        first.close();
+        sellInto(13, 3, 700);
+        long nextIn = first.connection.getInMsgSeqNum();
+        long nextOut = first.connection.getOutMsgSeqNum();
+        try (var fix = new PhiladelphiaInitiator(venue.cluster, 12, nextIn, nextOut)) {
+            assertThat(fix.logOn("789=" + nextIn)).containsEntry(789, Long.toString(nextOut + 1));
+            for (int lots = 1; lots <= 700; lots++) {
+                fix.expect("150=F 14=" + lots + (lots == 1 ? " 43=Y" : ""));
+            }
+        }
+    }
+
+    @Test
+    void aResetAfterAnOrderlyLogoutRepeatsNothing() throws Exception {
+        try (var fix = afresh(14)) {
+            fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1");
+            fix.expect("150=0");
+            fix.send("5", "");
+            fix.expect("35=5");
+        }
+        try (var fix = afresh(14)) {
+            fix.send("H", "11=a 55=I1 54=1");
+            fix.expect("150=I");
+        }
+    }
+
+    @Test
+    void aResetAfterALogoutWhoseAnswerWasNotReadRepeatsTheFills() throws Exception {
+        try (var fix = restingBuy(15, 2, 1)) {
+            sellInto(16, 2, 1);
+            assertThat(Await.until(TestCluster.PATIENCE, () -> venue.orders(15).lastReport() == 2))
+                    .isTrue();
+            fix.send("5", "");
+        }
+        try (var fix = afresh(15)) {
+            while (!fix.expect("11=rests").containsKey(32)) {}
+        }
+    }
+
+    private PhiladelphiaInitiator afresh(int account) throws IOException {
+        return PhiladelphiaInitiator.afresh(venue.cluster, account, "");
+    }
+
+    private PhiladelphiaInitiator restingBuy(int account, int instrument, int lots) throws IOException {
+        var fix = afresh(account);
+        fix.send("D", "11=rests 54=1 40=2 44=500 38=" + lots + " 55=I" + instrument);
+        fix.expect("150=0");
+        return fix;
+    }
+
+    private void sellInto(int account, int instrument, int times) {
+        try (Trader seller = venue.trader(account)) {
+            IntStream.range(0, times)
+                    .mapToObj(i -> seller.sell(instrument, 500, 1, TimeInForce.IOC))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+}

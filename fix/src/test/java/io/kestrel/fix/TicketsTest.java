@@ -1,0 +1,69 @@
+package io.kestrel.fix;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Request;
+import org.junit.jupiter.api.Test;
+import quickfix.field.OrdStatus;
+
+class TicketsTest {
+    private final FakeKeeper keeper = new FakeKeeper();
+    private final Notebook notebook = keeper.load();
+    private final Tickets tickets = new Tickets(notebook, 1);
+
+    @Test
+    void theLatestTenThousandAreKnownToASuccessorAndTakeLittleRoom() {
+        finish(25_000);
+
+        Tickets successor = new Tickets(keeper.load(), 2);
+        for (int number = 15_001; number <= 25_000; number += 7) {
+            assertThat(requireNonNull(successor.named(clOrdId(number))).number())
+                    .isEqualTo(number);
+            assertThat(requireNonNull(successor.get(number)).status).isEqualTo(OrdStatus.CANCELED);
+        }
+        assertThat(successor.named(clOrdId(14_000))).isNull();
+        assertThat(successor.finished.bytes()).isLessThan(300_000);
+        assertThat(keeper.storedBytes()).isLessThan(250_000);
+    }
+
+    @Test
+    void withoutRoomHistoryShrinksToItsLeastAndOpenOrdersStay() {
+        tickets.put(order(20_000));
+        finish(5_100);
+        keeper.freeBytes = FakeKeeper.CAPACITY_BYTES / 4;
+        notebook.save(() -> {});
+
+        tickets.finished.shrinkTo(keeper.room.forHistoryBytes());
+        notebook.save(() -> {});
+
+        Tickets successor = new Tickets(keeper.load(), 2);
+        assertThat(successor.named(clOrdId(5_101 - Archive.LEAST_KEPT))).isNotNull();
+        assertThat(successor.unfinished()).containsOnlyKeys(20_000L);
+        assertThat(keeper.storedBytes()).isLessThan(8_000);
+    }
+
+    private void finish(int orders) {
+        for (int number = 1; number <= orders; number++) {
+            Ticket order = order(number);
+            tickets.put(order);
+            order.end(OrdStatus.CANCELED);
+            tickets.put(order);
+            notebook.save(() -> {});
+        }
+    }
+
+    private static Ticket order(int number) {
+        Request request = new Request();
+        request.number = number;
+        request.price = 10_000 + number * 31L % 997;
+        request.quantity = 1 + number * 17L % 499;
+        Ticket order = new Ticket(request, clOrdId(number));
+        order.enter(null);
+        return order;
+    }
+
+    private static String clOrdId(int number) {
+        return "20270106-desk-" + number;
+    }
+}

@@ -1,0 +1,25 @@
+package io.kestrel.gateway.text;
+
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
+
+/**
+ * How a gateway's heap is divided among its text connections.
+ *
+ * @param sessionsPerPort their floors in a pool come to a quarter of the heap
+ * @param sessionState what FIX sessions remember, and subscriptions to market data
+ * @param unread what has been written and the traders have yet to read
+ */
+public record TextMemory(int sessionsPerPort, MemoryPool sessionState, MemoryPool unread) {
+    public static TextMemory ofHeap(long heapBytes) {
+        return new TextMemory(
+                Math.toIntExact(heapBytes / 4 / MemoryPool.FLOOR_BYTES),
+                new MemoryPool(heapBytes / 3),
+                new MemoryPool(heapBytes / 8));
+    }
+
+    public void measure(Readings out) {
+        out.add(Metric.QUEUE_BYTES, "text_sessions", sessionState.capacityBytes() - sessionState.freeBytes());
+        out.add(Metric.QUEUE_BYTES, "text_unread", unread.capacityBytes() - unread.freeBytes());
+    }
+}

@@ -1,0 +1,51 @@
+# What a FIX order means
+
+Trying 0.1.0 as a trading firm would showed orders that did something else than the trader had said. The mapping had
+been tested only with QuickFIX/J, which is also the gateway's engine and forgives what it writes itself.
+
+## Replace
+
+FIX gives a new total. 0.1.0 subtracted the fills that the gateway knew of, cancelled the order and entered the rest, so a
+fill on its way was counted twice: 14 lots of 10. The new order also had a new number, so a cancel behind a replace had to
+guess which number to aim at, and guessed wrong when the replace was refused.
+
+Holding the replace until the cancel's result is back would have mended the first fault, at the price of a round trip
+with no order in the book. `amend` mends both: matching subtracts, and the order keeps its number.
+
+- A total no higher than the fills cancels the order, and is reported as ExecType 4, as 0.1.0 did for a reduction.
+- A replace into an IOC, FOK or market order is now rejected. It cannot be an amend, and the old way overfills.
+- Sessions that 0.1.0 stored hold chains of replaced orders. Their code stays, and an amend of such an order takes off
+  the lots that its predecessors filled.
+
+## Day orders
+
+A Day order needs a day's end in order management, and the venue has none. It is rejected. FIX also reads an absent
+TimeInForce as Day, but 0.1.0's manual promised good till cancelled for it, and rejecting it would stop most programs
+written from there. It keeps that meaning, and every report now says 59=1.
+
+## Fields
+
+| Field | What decided it |
+| --- | --- |
+| The trade's ID | TrdMatchID (880) is not in FIX 4.4's ExecutionReport, so validating engines would reject it. SecondaryExecID is |
+| MassCancelRejectReason | The table has 99 for other causes, but QuickFIX/J's dictionary types the field as one character. 0 and a Text pass everywhere |
+| AvgPx | Philadelphia's parser indexes a table by the count of decimals, so leading zeros count towards the 15 digits too |
+| Text | Philadelphia's default field holds 64 bytes, so the texts of order rejects and of News were shortened |
+| ExecID of a status reply | FIX 4.4 says 0. The manual tells traders to drop an ExecID that they have seen, so it stays unique |
+
+## When a Logout confirms
+
+A reset repeats what is unconfirmed, and the last second's fills always were. Only the last of these was built.
+
+| Option | Against |
+| --- | --- |
+| The trader's Logout confirms all before it | A fill that crosses the Logout of a trader who then just closes is lost |
+| A TestRequest before the answer | An engine need not send anything after its Logout |
+| **The trader's close confirms, if it acknowledges every byte** | Needs the socket's TCP state |
+
+A socket that is closed with unread bytes is reset, so a clean close that acknowledges the answer proves that it was read.
+Any doubt ends in a repeat, never a loss. That includes a trader who was never sent an older message on this connection:
+Philadelphia does not ask for a gap that the Logon shows until another message comes.
+
+The confirmation is saved after the close, and the trader's next logon fences that save. So a logon with a reset waits
+50 ms. If the save still loses, the fills come again with PossResend, as before.
