@@ -1,6 +1,8 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Note;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
@@ -13,7 +15,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Each account's {@link Note}s. Only its live session may write them, so a login fences them as it does requests. */
 final class Notebooks {
     static final long ACCOUNT_BYTES = 128L << 20;
-    static final long GROUP_BYTES = 4L << 30;
+    /** Under the first rules. */
+    private static final long GROUP_BYTES = 4L << 30;
+
+    private static final String NO_ROOM = "there is no room for more notes";
     private static final int PAGE_BYTES = 256 << 10;
 
     // A book's fields. The book of slot 0 counts the bytes of all.
@@ -35,12 +40,16 @@ final class Notebooks {
     private static final int NOTE_OVERHEAD_BYTES = 128;
 
     private final Accounts accounts;
+    private final Venue venue;
+    private final Capacities capacities;
     private final Table books;
     private final Table notes;
     private final Pool chunks;
 
-    Notebooks(Memory memory, Accounts accounts) {
+    Notebooks(Memory memory, Accounts accounts, Venue venue, Capacities capacities) {
         this.accounts = accounts;
+        this.venue = venue;
+        this.capacities = capacities;
         books = new Table(memory, 4);
         notes = new Table(memory, 4);
         chunks = new Pool(memory, CHUNK_WORDS);
@@ -73,10 +82,13 @@ final class Notebooks {
         for (Note note : changes) {
             growth += cost(note.value().capacity()) - cost(notes.get(notes.find(slot, note.key()), LENGTH));
         }
+        if (venue.hasRules2() && !hasRoom(books.get(books.find(slot, 0), BYTES), growth)) {
+            return NO_ROOM;
+        }
         int book = books.findOrInsert(slot, 0);
         int all = books.findOrInsert(0, 0);
         if (books.get(book, BYTES) + growth > ACCOUNT_BYTES || books.get(all, BYTES) + growth > GROUP_BYTES) {
-            return "there is no room for more notes";
+            return NO_ROOM;
         }
         books.add(book, BYTES, growth);
         books.add(all, BYTES, growth);
@@ -88,6 +100,31 @@ final class Notebooks {
             }
         }
         return "";
+    }
+
+    /** Gateways keep each session to a share of what is free, since only they know which notes can go. */
+    OmsReply.NotesStored room() {
+        long capacity = capacities.of(Capacity.NOTE_BYTES);
+        return new OmsReply.NotesStored(capacity - bytes(), capacity);
+    }
+
+    /** The memory that all notes take. */
+    long bytes() {
+        return memoryFor(books.get(books.find(0, 0), BYTES));
+    }
+
+    /** Newcomers are refused at the capacity, so that the table's reserve lets those who have notes go on. */
+    private boolean hasRoom(long held, long growth) {
+        long all = bytes() + memoryFor(growth);
+        return growth <= 0
+                || (held == 0
+                        ? all <= capacities.of(Capacity.NOTE_BYTES)
+                        : capacities.admits(Capacity.NOTE_BYTES, memoryFor(held + growth), all));
+    }
+
+    /** A note's cost leaves out the links of its chunks. */
+    private static long memoryFor(long cost) {
+        return cost + cost / (CHUNK_WORDS - 1);
     }
 
     /** The notes after this key, or from the first if it is zero. An empty page is the end. */

@@ -212,7 +212,7 @@ public final class OmsMachine implements Machine {
             }
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.notes());
-            reply = error.isEmpty() ? reply : new OmsReply.Failed(error);
+            reply = error.isEmpty() ? state.notebooks.room() : new OmsReply.Failed(error);
         } else if (call instanceof OmsCall.SetMemory memory && state.venue.hasRules2()) {
             state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());
         } else if (call instanceof OmsCall.SetPressure pressure) {

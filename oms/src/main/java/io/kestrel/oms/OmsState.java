@@ -21,7 +21,7 @@ final class OmsState {
     final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     final Revocations revocations = new Revocations(memory);
     final AuditTrail auditTrail = new AuditTrail(memory, venue, capacities);
-    final Notebooks notebooks = new Notebooks(memory, accounts);
+    final Notebooks notebooks = new Notebooks(memory, accounts, venue, capacities);
     final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     final Limits limits = new Limits(accounts, venue);
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -69,13 +70,35 @@ class SessionsTest {
         List<Note> notes = List.of(new Note(5, new UnsafeBuffer(new byte[] {1, 2, 3})));
         login(ANN + 1, 0);
         assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
-                .isInstanceOf(OmsReply.Done.class);
+                .isInstanceOf(OmsReply.NotesStored.class);
         login(ANN + 2, 0);
 
         assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
                 .isInstanceOf(OmsReply.Failed.class);
         assertThat(oms.query(new OmsCall.GetNotes(1, 0), OmsReply.Notes.class).notes())
                 .isEqualTo(notes);
+    }
+
+    @Test
+    void whenNotesFillTheirCapacityNewcomersAndTheLargestAreRefusedFirst() {
+        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 100_000, false));
+        for (int account = 1; account <= 3; account++) {
+            int its = account;
+            oms.submit(batch -> Submission.login(batch, its, ANN + 1, 1, GATEWAY, 0));
+        }
+        assertThat(store(1, 1, 80_000)).isInstanceOf(OmsReply.NotesStored.class);
+        assertThat(store(2, 1, 5_000)).isEqualTo(new OmsReply.NotesStored(2_565, 100_000));
+
+        assertThat(store(3, 1, 5_000)).isInstanceOf(OmsReply.Failed.class);
+        assertThat(store(1, 2, 100)).isInstanceOf(OmsReply.Failed.class);
+        assertThat(store(2, 2, 5_000)).isInstanceOf(OmsReply.NotesStored.class);
+        assertThat(store(1, 1, 70_000)).isInstanceOf(OmsReply.NotesStored.class);
+    }
+
+    private OmsReply store(int account, long key, int bytes) {
+        List<Note> notes = List.of(new Note(key, new UnsafeBuffer(new byte[bytes])));
+        return oms.command(TestOms.NODE, new OmsCall.StoreNotes(account, ANN + 1, notes));
     }
 
     @Test

@@ -3,7 +3,10 @@ package io.kestrel.protocol;
 import io.kestrel.platform.Identity;
 import java.util.List;
 
-/** The replies to {@link OmsCall}s. A page says whether there is {@code more}. */
+/**
+ * The replies to {@link OmsCall}s. A page says whether there is {@code more}. One of instruments or balances brings the
+ * {@code assets} that it names, if they are defined.
+ */
 public sealed interface OmsReply {
     Codec<OmsReply> CODEC = Codec.of(OmsReply.class);
 
@@ -46,7 +49,12 @@ public sealed interface OmsReply {
     record TableUse(Capacity table, long used, long capacity, boolean fixed) {}
 
     @Tag(4)
-    record Instruments(List<Listing> listings, boolean more) implements OmsReply {}
+    record Instruments(
+            List<Listing> listings, boolean more, @Since(2) List<Asset> assets) implements OmsReply {
+        public Instruments(List<Listing> listings, boolean more) {
+            this(listings, more, List.of());
+        }
+    }
 
     /** An instrument, what operators allow on it, and the pressure that applies to it. */
     record Listing(
@@ -65,8 +73,16 @@ public sealed interface OmsReply {
 
     /** A page may be empty although there is more. See {@link OmsCall.GetBalances#after}. */
     @Tag(5)
-    record Balances(List<Balance> balances, boolean more, int resumeAccount, int resumeAfterAsset)
-            implements OmsReply {}
+    record Balances(
+            List<Balance> balances,
+            boolean more,
+            int resumeAccount,
+            int resumeAfterAsset,
+            @Since(2) List<Asset> assets) implements OmsReply {
+        public Balances(List<Balance> balances, boolean more, int resumeAccount, int resumeAfterAsset) {
+            this(balances, more, resumeAccount, resumeAfterAsset, List.of());
+        }
+    }
 
     /** One account's holding of one asset. */
     record Balance(int account, int asset, long available, long frozen) {}
@@ -139,6 +155,10 @@ public sealed interface OmsReply {
      */
     @Tag(12)
     record Notes(List<Note> notes, long writersLastRequest) implements OmsReply {}
+
+    /** Notes were stored. Their writer should keep less, the less of the group's room for notes is free. */
+    @Tag(20)
+    record NotesStored(long freeBytes, long capacityBytes) implements OmsReply {}
 
     /** An account's counters, the limits that apply to it, and the serial of the key that last logged in. */
     record Account(
