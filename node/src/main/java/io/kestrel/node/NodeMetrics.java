@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.Collection;
@@ -72,6 +73,10 @@ final class NodeMetrics {
 
     private static void measure(OmsMachine oms, Readings out) {
         out.add(Metric.OPEN_ORDERS, oms.openOrders());
+        for (OmsReply.TableUse use : oms.capacities().tables()) {
+            out.add(Metric.TABLE_USED, use.table(), use.used());
+            out.add(Metric.TABLE_CAPACITY, use.table(), use.capacity());
+        }
         out.add(Metric.STRAY_RESULTS, oms.strayResults());
         out.add(Metric.ALARM, "stray_results", oms.strayResults() > 0);
         out.add(Metric.ALARM, "retired_listings", oms.hasUnseenRetirements());

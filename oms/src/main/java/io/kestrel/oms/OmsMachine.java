@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ public final class OmsMachine implements Machine {
     /** Names already checked, since every block asks. */
     private final Set<String> receiptStreams = new HashSet<>();
 
+    private ToLongFunction<String> receivedIds = stream -> 0;
+
     public OmsMachine(int group, Outboxes outboxes) {
         this.group = group;
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
@@ -67,7 +70,7 @@ public final class OmsMachine implements Machine {
         settlement = new Settlement(group, state, receipts, reporter, trades);
         ChangeWriter changes = new ChangeWriter(outboxes.named(Streams.changes(group)), trades);
         administration = new Administration(state, treasury, sessions, matching, changes);
-        opening = new Opening(state, changes, settlement::settledThrough);
+        opening = new Opening(state, changes, this::settledThrough);
         queries = new Queries(group, state, receipts, reporter, treasury);
     }
 
@@ -115,6 +118,7 @@ public final class OmsMachine implements Machine {
                     "the instruments that kestrel instruments shows as retired take only cancels, because their ticks "
                             + "and lots contradict their assets' units; list each pair under an unused number, then run kestrel clear-alarm");
         }
+        alarms.addAll(Occupancy.warnings(capacities()));
         return alarms;
     }
 
@@ -238,6 +242,17 @@ public final class OmsMachine implements Machine {
         state.startRules2();
         new ListingDraft(state).startRules2();
         opening.start(Change.Cause.START, timeMs);
+    }
+
+    @Override
+    public void attach(ToLongFunction<String> receivedIds) {
+        this.receivedIds = receivedIds;
+    }
+
+    /** The results that a restore has passed over will never be settled, so an opening must come after them too. */
+    private long settledThrough(int matchingGroup) {
+        return Math.max(
+                settlement.settledThrough(matchingGroup), receivedIds.applyAsLong(Streams.results(matchingGroup)));
     }
 
     @Override

@@ -16,7 +16,8 @@ final class OmsState {
     final OrderPages pages = new OrderPages(memory, accounts);
     final OpenOrders orders = new OpenOrders(memory, pages);
     final Amends amends = new Amends(memory.since(LAYOUT_OF_RULES_2), accounts, orders);
-    final Capacities capacities = new Capacities(memory.since(LAYOUT_OF_RULES_2));
+    final Capacities capacities =
+            new Capacities(memory.since(LAYOUT_OF_RULES_2), table -> new Occupancy(this).taken(table));
     final SentRequests sent = new SentRequests(memory);
     final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     final Revocations revocations = new Revocations(memory);

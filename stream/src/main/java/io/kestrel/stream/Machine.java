@@ -8,6 +8,7 @@ import io.kestrel.protocol.Rules;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,12 @@ public interface Machine {
 
     /** The state has come from a backup. Numbers that it may have given out since must move beyond that generation. */
     default void startGeneration(long generation) {}
+
+    /**
+     * Gives a new machine a view of the last ID that its group has taken of each input, or has passed over, as in a
+     * restore. That is replicated state.
+     */
+    default void attach(ToLongFunction<String> receivedIds) {}
 
     /** If the era is new, entries before this one may have been lost to a forced admission. */
     default void startEra(long era, long timeMs) {}
