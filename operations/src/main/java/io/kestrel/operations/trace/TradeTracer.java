@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 final class TradeTracer {
     private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(2);
 
-    private record Found(int omsGroup, long id, String text) {}
+    private record Found(int omsGroup, long id, String text, String venueId) {}
 
     private final Scene scene;
     private final Story story;
@@ -116,10 +116,10 @@ final class TradeTracer {
                 var alike =
                         byTerms.get(new Terms(trade.instrument, trade.buyer == account, trade.price, trade.quantity));
                 if (fills.contains(fill)) {
-                    byFill.put(fill, new Found(group, id, Wording.of(trade)));
+                    byFill.put(fill, new Found(group, id, Wording.of(trade), Wording.idOf(trade)));
                 }
                 if (alike != null) {
-                    alike.put(trade.resultId, new Found(group, id, Wording.of(trade)));
+                    alike.put(trade.resultId, new Found(group, id, Wording.of(trade), Wording.idOf(trade)));
                 }
             }
             return byTerms.isEmpty()
@@ -147,7 +147,8 @@ final class TradeTracer {
 
     private String describe(Found trade) {
         String stream = Streams.trades(trade.omsGroup);
-        return stream + " ID " + trade.id + ": " + trade.text + "; " + progressOf(stream, trade.id);
+        return stream + " ID " + trade.id + ": " + trade.text + "; " + progressOf(stream, trade.id) + " ("
+                + trade.venueId + ")";
     }
 
     private String progressOf(String trades, long id) {
