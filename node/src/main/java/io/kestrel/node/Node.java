@@ -100,13 +100,14 @@ public final class Node {
     }
 
     public NodeStatus status() {
-        return replica.status(
+        NodeStatus status = replica.status(
                 Stream.of(routes.intakeTrouble(), pressures.diskTrouble())
                         .filter(trouble -> !trouble.isEmpty())
                         .collect(Collectors.joining("; ")),
                 parts.host().isPaused() ? NodeStatus.NO_DIGEST : parts.host().digest(),
                 routes.outputs(),
                 parts.host().inputs());
+        return parts.host().machine() instanceof OmsMachine oms ? status.withAlarms(oms.alarms()) : status;
     }
 
     public void measure(Readings readings) {
