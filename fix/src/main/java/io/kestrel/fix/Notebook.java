@@ -134,7 +134,8 @@ final class Notebook {
         wanted = false;
         begunSaves++;
         keeper.call(new OmsCall.StoreNotes(account, token, notes), reply -> {
-            if (!(reply instanceof OmsReply.Failed)) {
+            if (reply instanceof OmsReply.NotesStored stored) {
+                room.onStored(stored);
                 finishedSaves++;
                 then.run();
             } else {

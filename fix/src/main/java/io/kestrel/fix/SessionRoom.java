@@ -1,6 +1,7 @@
 package io.kestrel.fix;
 
 import io.kestrel.gateway.text.MemoryPool;
+import io.kestrel.protocol.OmsReply;
 
 /**
  * How much one session may remember. Its state is both in this gateway's heap and in order management's notes, so the
@@ -10,9 +11,7 @@ final class SessionRoom {
     private final MemoryPool heap;
     private final MemoryPool.Share share;
     /** As of the last save. */
-    private long notesFreeBytes = Long.MAX_VALUE;
-
-    private long notesCapacityBytes;
+    private OmsReply.NotesStored notes = new OmsReply.NotesStored(Long.MAX_VALUE, 0);
 
     SessionRoom(MemoryPool heap) {
         this.heap = heap;
@@ -23,9 +22,8 @@ final class SessionRoom {
         share.hold(bytes);
     }
 
-    void onStored(long freeBytes, long capacityBytes) {
-        notesFreeBytes = freeBytes;
-        notesCapacityBytes = capacityBytes;
+    void onStored(OmsReply.NotesStored stored) {
+        notes = stored;
     }
 
     /** A session must be loaded whole before it can shrink, so loading may overdraw the pool by a quarter. */
@@ -36,11 +34,12 @@ final class SessionRoom {
 
     /** For open orders and requests, and as much again for unconfirmed messages. The two share the floor. */
     long forOpenBytes() {
-        return MemoryPool.allowance(Math.min(heap.freeBytes(), notesFreeBytes)) - MemoryPool.FLOOR_BYTES / 2;
+        return MemoryPool.allowance(Math.min(heap.freeBytes(), notes.freeBytes())) - MemoryPool.FLOOR_BYTES / 2;
     }
 
     /** History is given up first, so that it never takes the last quarter of either place. */
     long forHistoryBytes() {
-        return Math.min(heap.freeBytes() - heap.capacityBytes() / 4, notesFreeBytes - notesCapacityBytes / 4) / 16;
+        return Math.min(heap.freeBytes() - heap.capacityBytes() / 4, notes.freeBytes() - notes.capacityBytes() / 4)
+                / 16;
     }
 }

@@ -37,8 +37,7 @@ final class FakeKeeper implements Notebook.Keeper {
             store.notes()
                     .forEach(note -> notes.compute(
                             note.key(), (key, old) -> note.value().capacity() == 0 ? null : note.value()));
-            room.onStored(freeBytes, CAPACITY_BYTES);
-            answer.accept(new OmsReply.Done(false));
+            answer.accept(new OmsReply.NotesStored(freeBytes, CAPACITY_BYTES));
         } else {
             answer.accept(new OmsReply.Notes(
                     notes.tailMap(((OmsCall.GetNotes) call).afterKey(), false).entrySet().stream()

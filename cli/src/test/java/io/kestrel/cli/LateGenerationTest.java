@@ -1,0 +1,60 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.protocol.Generations;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** From generation 33 the venue's numbers are past 2^53, where JavaScript rounds them. */
+class LateGenerationTest extends SharedVenue {
+    private static final String ORDER =
+            "{'type':'new','symbol':'I1','side':'buy','price':'1','quantity':'1','request':";
+
+    @Test
+    void jsonNumbersStayExactAndResume(@TempDir Path dir) throws Exception {
+        restore(dir.resolve("first"), "--generation 33");
+        long cursor;
+        String streamId;
+        try (JsonTrader json = logOn(1, 1, "")) {
+            JsonNode accepted = json.send(ORDER + "1}").expect("{'type':'accepted'}");
+            for (String name : new String[] {"report", "stream_id", "sequence"}) {
+                assertThat(accepted.get(name).asLong()).isLessThan(1L << 53);
+                assertThat(accepted.get(name + "_exact").asLong()).isGreaterThan(Generations.start(33));
+            }
+            cursor = accepted.get("report").asLong();
+            streamId = ",'stream_id':" + accepted.get("stream_id");
+            json.send(ORDER + "2}").expect("{'report':" + (cursor + 1) + "}");
+        }
+        try (JsonTrader json = logOn(1, 2, ",'last_report':" + cursor + streamId)) {
+            json.expect("{'request':2,'report':" + (cursor + 1) + "}");
+        }
+        long whole = Generations.start(33) + 1;
+        try (JsonTrader sixtyFourBits = logOn(1, 2, ",'last_report':" + whole)) {
+            sixtyFourBits.expect("{'request':2,'report':" + (whole + 1) + "}");
+        }
+        try (JsonTrader fromBefore = logOn(1, 2, ",'last_report':1")) {
+            fromBefore.expect("{'type':'reports_lost'}");
+        }
+
+        // A report that the next restore undoes must not be taken for the one that gets its number.
+        restore(dir.resolve("second"), "");
+        try (JsonTrader json = logOn(1, 1, ",'last_report':" + (cursor + 3))) {
+            json.expect("{'type':'reports_lost'}");
+        }
+
+        Process node = WebSocketTest.example(venue, 2, 20, url(1)).start();
+        String output = new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(output).contains("all 20 orders were answered");
+    }
+
+    private void restore(Path backup, String options) {
+        venue.processes.ok("backup --hold-ms 1000 --to " + backup);
+        venue.processes.ok("down");
+        venue.processes.ok("restore --accept-data-loss --from " + backup + " " + options);
+        venue.processes.ok("up");
+    }
+}
