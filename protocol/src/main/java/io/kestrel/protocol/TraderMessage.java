@@ -85,7 +85,7 @@ public sealed interface TraderMessage {
 
     /**
      * Part of the account's state. Once there is no {@code more}, reports go on after {@code lastReport}; applied to
-     * the orders of all parts, they give the present state.
+     * the orders of all parts, they give the present state. {@code assets} are those of this part's balances.
      */
     @Tag(8)
     record Snapshot(
@@ -94,7 +94,8 @@ public sealed interface TraderMessage {
             long streamId,
             List<OmsReply.Order> orders,
             List<OmsReply.Balance> balances,
-            boolean more)
+            boolean more,
+            @Since(2) List<Asset> assets)
             implements TraderMessage {}
 
     /** A gateway's last frame. */

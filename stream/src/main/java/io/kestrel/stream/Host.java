@@ -38,7 +38,7 @@ public final class Host implements StateMachine {
         this.buffers = buffers;
         this.factory = factory;
         this.observer = observer;
-        this.machine = factory.apply(buffers);
+        this.machine = newMachine();
     }
 
     /** The machine is replaced when a snapshot is installed, so do not keep it. */
@@ -150,7 +150,7 @@ public final class Host implements StateMachine {
     @Override
     public void restore(InputStream image) throws IOException {
         Positions positions = Positions.ENVELOPE.read(image);
-        Machine restored = factory.apply(buffers);
+        Machine restored = newMachine();
         PushbackInputStream body = new PushbackInputStream(image);
         // A restore gives only a head to a group that is younger than the backup.
         if (positions.startsGeneration() == 0 || hasMore(body)) {
@@ -186,6 +186,12 @@ public final class Host implements StateMachine {
     /** Under the first rules these tables had no capacities. */
     private boolean isBounded() {
         return machine.rules().started() >= 2;
+    }
+
+    private Machine newMachine() {
+        Machine made = factory.apply(buffers);
+        made.attach(stream -> inlet(stream).tail().id());
+        return made;
     }
 
     private static boolean hasMore(PushbackInputStream in) throws IOException {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -25,7 +26,7 @@ final class SnapshotSender {
 
     /** Reports carry an order's whole state, so those after the first page correct whatever later pages show. */
     private void onOrders(OmsReply.OpenOrders first, OmsReply.OpenOrders page) {
-        send(first, page.orders(), List.of(), true);
+        send(first, page.orders(), List.of(), List.of(), true);
         if (page.more()) {
             long last = page.orders().get(page.orders().size() - 1).request();
             ask(
@@ -39,7 +40,7 @@ final class SnapshotSender {
 
     private void askBalances(OmsReply.OpenOrders first, OmsCall.GetBalances query) {
         ask(query, OmsReply.Balances.class, page -> {
-            send(first, List.of(), page.balances(), page.more());
+            send(first, List.of(), page.balances(), page.assets(), page.more());
             if (page.more()) {
                 askBalances(first, query.after(page));
             } else {
@@ -49,9 +50,13 @@ final class SnapshotSender {
     }
 
     private void send(
-            OmsReply.OpenOrders first, List<OmsReply.Order> orders, List<OmsReply.Balance> balances, boolean more) {
+            OmsReply.OpenOrders first,
+            List<OmsReply.Order> orders,
+            List<OmsReply.Balance> balances,
+            List<Asset> assets,
+            boolean more) {
         port.send(new TraderMessage.Snapshot(
-                first.lastRequest(), first.lastReport(), first.streamId(), orders, balances, more));
+                first.lastRequest(), first.lastReport(), first.streamId(), orders, balances, more, assets));
     }
 
     private <R extends OmsReply> void ask(OmsCall.Query query, Class<R> expected, Consumer<R> then) {
