@@ -1,6 +1,7 @@
 # Backup, restore and a lost majority
 
-The options below were weighed by reasoning, and only the chosen ones were built.
+The options below were weighed by reasoning, and only the chosen ones were built. [Generations](generations.md) and
+[hosts](hosts.md) have their own pages.
 
 ## One moment in a cycle
 
@@ -35,6 +36,30 @@ Its status is no guide: a node with no leader has applied only its snapshot. App
 So it replays its log on a spare machine, and the outcome is compared by checksum as well as by ID, since an uncommitted
 tail of an old term gives other messages under the same IDs. There is no flag to admit one that lacks entries. The other
 group has acted on those entries, and only a restore makes the two agree again.
+
+## What a restore would undo
+
+On 0.1.0: back up, withdraw, revoke a key, restore. It exited with 0, the money was back and the key worked, because
+neither change left order management. The changes stream now carries both, and the ledgers keep it after the bus has
+trimmed it. That names a loss, but does not prove that there is none: a withdrawal is answered before the bus has it, and
+a resting order never gets there.
+
+| Proof that nothing is missing | Verdict |
+| --- | --- |
+| The bus's tails equal the backup's | False. `RestoreTest` stops the bus and then revokes a key |
+| Answer a change only once the bus has it | A halt or a revocation would hang during a bus outage, just when it is wanted. Resting orders stay unseen |
+| Replay the stopped folders in the tool | An old disk looks valid, so the tool would need a second copy of the admission rules |
+| **Start order management alone, and let it elect a leader** | The election is the proof, and the leader publishes what was left, so it is named and posted. It costs a start of the group, and works only where a majority's folders are |
+| Always ask for the flag | A flag that is always needed is always given, unread. It remains for separate hosts and lost folders |
+
+A group that is younger than the backup is founded on a head with no state behind it. Formatting it would not do: its
+streams would start at ID 1, below the bus's tails.
+
+Two things went wrong on the way. The opening after a restore named the backup's last result, so the ledger added the
+undone trades to the new opening balances, and `verify` found an account at 4 units with entries of -2. It now names the
+tail that the restore passed over. And once changes were a stream, the old rule would have refused every survivor that
+lacked one deposit, leaving only a restore, which loses more. No other group acts on a change, so such a survivor goes on
+from the published tail. The skip is in the same entry as the new era, so that nothing is written under a used ID.
 
 ## What the tests found
 
