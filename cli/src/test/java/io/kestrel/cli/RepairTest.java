@@ -44,7 +44,7 @@ class RepairTest {
     void aBusThatIsRebuiltFromNothingIsRepairedWhileTradingGoesOn() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("");
                 SteadyTrading trading = new SteadyTrading(local)) {
-            local.awaitStatus("trims", status -> both(status, stream -> stream.trimmedId() > 0));
+            local.awaitStatus("trims", status -> eachPublished(status, stream -> stream.trimmedId() > 0));
             List<String> bus = List.of("bus-1-a", "bus-1-b", "bus-1-c");
             for (String name : bus) {
                 erase(local.process(name));
@@ -52,11 +52,12 @@ class RepairTest {
             local.ok("format " + String.join(" ", bus));
             bus.forEach(name -> local.ok("start " + name));
             local.awaitStatus(
-                    "alarms", status -> both(status, stream -> stream.stuck().contains("but it is trimmed")));
+                    "alarms",
+                    status -> eachPublished(status, stream -> stream.stuck().contains("but it is trimmed")));
 
             assertThat(local.ok("repair-bus"))
                     .filteredOn(line -> line.contains("has skipped IDs 1 to "))
-                    .hasSize(2);
+                    .hasSize(3);
             assertThat(local.ok("repair-bus")).noneMatch(line -> line.contains("skipped"));
             local.ok("restart bus-1-a");
             trading.verify();
@@ -301,8 +302,8 @@ class RepairTest {
         IoUtil.delete(process.node().dataDir().toFile(), false);
     }
 
-    private static boolean both(ClusterStatus status, Predicate<ClusterStatus.StreamState> condition) {
-        return Stream.of("results-1", "trades-1")
+    private static boolean eachPublished(ClusterStatus status, Predicate<ClusterStatus.StreamState> condition) {
+        return Stream.of("results-1", "trades-1", "changes-1")
                 .allMatch(name -> status.stream(name).filter(condition).isPresent());
     }
 }

@@ -104,7 +104,10 @@ public final class LedgerRestorer {
                     try (Backfill database = new Backfill(ledger, config.id(), stream)) {
                         step.take(ledger.name() + ", " + stream + ": ", stream, database);
                     } catch (SQLException e) {
-                        throw new KestrelException(ledger.name() + "'s database: " + e.getMessage(), e);
+                        throw new KestrelException(
+                                ledger.name() + "'s database: " + e.getMessage()
+                                        + "\nMend it or empty it, and run this again.",
+                                e);
                     }
                 }
             }

@@ -59,7 +59,7 @@ public final class Planner {
     /** IDs go on from the bus's tails. */
     public Plan withTheBus(Choices choices) throws IOException {
         requireStopped(node -> !outlivesRestore(node));
-        cluster.config().publishedStreams().forEach(this::describe);
+        requireBus();
         GenerationSearch generations = new GenerationSearch(cluster, backup);
         Map<String, Positions> heard = new LastWord(cluster).hear();
         askLedgers();
@@ -139,7 +139,7 @@ public final class Planner {
             try (CsvFile file = new CsvFile(folder, stream)) {
                 List<String> unread =
                         remains.read(stream, backup.published(stream).last().id(), lastId, file::add);
-                report.accept(file + " has the messages that the backup lacks"
+                report.accept(file + " has what the bus or a ledger holds beyond the backup"
                         + (unread.isEmpty() ? "" : ", except " + String.join(" and ", unread)));
             }
         }
@@ -224,8 +224,14 @@ public final class Planner {
     }
 
     private BusCall.Cursors describe(String stream) {
+        return cluster.bus().call(new BusCall.Describe(stream), TIMEOUT);
+    }
+
+    private void requireBus() {
         try {
-            return cluster.bus().call(new BusCall.Describe(stream), TIMEOUT);
+            // Kafka has no topic yet for a stream that is younger than the release that last ran.
+            cluster.prepareBus();
+            cluster.config().publishedStreams().forEach(this::describe);
         } catch (KestrelException e) {
             throw new KestrelException(
                     "the bus must say what has been published: " + e.getMessage()
