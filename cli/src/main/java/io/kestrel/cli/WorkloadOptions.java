@@ -8,7 +8,8 @@ final class WorkloadOptions {
     @Option(
             names = "--workload",
             paramLabel = "W",
-            description = "burst (the book grows; the default), steady (mostly cancels) or quoting (mostly amends).")
+            description =
+                    "burst (the book grows; the default), steady (mostly cancels), quoting (mostly amends) or clustered (steady, in bursts).")
     private Workload.Mix mix = Workload.Mix.BURST;
 
     @Option(names = "--hot", description = "Put 90%% of the orders on instrument 1.")

@@ -6,8 +6,10 @@ import io.kestrel.protocol.TimeInForce;
 import java.util.Iterator;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a tape from a workload. It runs no matcher: like a real trader, it remembers the orders it placed and sometimes
@@ -15,7 +17,6 @@ import org.agrona.collections.LongArrayList;
  */
 public final class Generator {
     private static final int SLOTS_PER_SECOND = 100;
-    private static final int SLOT_US = 1_000_000 / SLOTS_PER_SECOND;
     private static final int PER_MILLE = 1_000;
 
     /** Passive orders lie up to this many ticks from the middle, most of them near it. */
@@ -39,6 +40,7 @@ public final class Generator {
     private final Workload workload;
     private final RandomGenerator random;
     private final Pairs pairs;
+    private final @Nullable Bursts bursts;
     private Tape tape = new Tape();
     private long rowsHandedOn;
     private final Request request = new Request();
@@ -58,6 +60,7 @@ public final class Generator {
         this.workload = workload;
         random = new SplittableRandom(workload.seed());
         pairs = new Pairs(workload, random);
+        bursts = workload.mix() == Workload.Mix.CLUSTERED ? new Bursts(workload) : null;
         lastNumbers = new int[workload.accounts() + 1];
         drifts = new int[workload.instruments() + 1];
         placedByPair = new int[pairs.count()];
@@ -96,26 +99,30 @@ public final class Generator {
                 .iterator();
     }
 
-    /** The rate of each 10 ms is from half to one and a half times the mean; each second has its exact count. */
+    /** Without bursts, each second has its exact count, and each 10 ms from half to one and a half times its share. */
     private void addSecond(int second, int resting) {
-        double[] ends = new double[SLOTS_PER_SECOND];
-        double total = 0;
-        for (int slot = 0; slot < ends.length; slot++) {
-            total += 0.5 + random.nextDouble();
-            ends[slot] = total;
+        double[] ends = bursts != null
+                ? bursts.weightsIn(second)
+                : DoubleStream.generate(() -> 0.5 + random.nextDouble())
+                        .limit(SLOTS_PER_SECOND)
+                        .toArray();
+        for (int slot = 1; slot < ends.length; slot++) {
+            ends[slot] += ends[slot - 1];
         }
-        int requests = workload.requestsIn(second) + resting;
+        double total = ends[ends.length - 1];
+        int slotUs = 1_000_000 / ends.length;
+        int requests = (bursts != null ? bursts.requestsIn(second) : workload.requestsIn(second)) + resting;
         long added = 0;
         for (int slot = 0; slot < ends.length; slot++) {
             long count = Math.round(requests * (ends[slot] / total)) - added;
-            long startUs = ((long) second * SLOTS_PER_SECOND + slot) * SLOT_US;
+            long startUs = ((long) second * ends.length + slot) * slotUs;
             for (long i = 0; i < count; i++) {
                 if ((added + i + 1) * resting / requests > (added + i) * resting / requests) {
                     restFarAway();
                 } else {
                     draw();
                 }
-                tape.add(startUs + (i * SLOT_US + random.nextInt(SLOT_US)) / count, request);
+                tape.add(startUs + (i * slotUs + random.nextInt(slotUs)) / count, request);
             }
             added += count;
         }

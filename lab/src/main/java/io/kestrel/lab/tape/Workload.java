@@ -21,7 +21,9 @@ public record Workload(
         /** Nearly every order is cancelled, and the book stops growing. */
         STEADY(30, 470, 25, 60, 0),
         /** Makers move their orders with amends, some of which cross or race a fill. */
-        QUOTING(50, 200, 25, 25, 450);
+        QUOTING(50, 200, 25, 25, 450),
+        /** As steady, but the requests come in {@link Bursts}, and the rate is only their mean. */
+        CLUSTERED(30, 470, 25, 60, 0);
 
         final int aggressive;
         final int cancels;

@@ -8,7 +8,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +82,29 @@ class GeneratorTest {
                 .toList();
 
         assertThat(kinds).hasSizeGreaterThan(ROWS / 5).contains(Result.Kind.FILL, Result.Kind.CANCELLED);
+    }
+
+    @Test
+    void clusteredTrafficHasSecondsOfTwiceTheMeanAndMillisecondsOfEightTimes() {
+        int rate = 20_000;
+        double seconds = 0;
+        double milliseconds = 0;
+        for (int seed = 1; seed <= 5; seed++) {
+            Tape tape = Generator.generate(new Workload(Workload.Mix.CLUSTERED, rate, 30, 0, 6, 300, false, seed));
+            assertThat(tape.rows()).isEqualTo(30 * rate);
+            seconds += busiest(tape, 1_000_000) / (5.0 * rate);
+            milliseconds += busiest(tape, 1_000) / (5.0 * rate / 1_000);
+        }
+
+        assertThat(seconds).isBetween(1.7, 2.5);
+        assertThat(milliseconds).isBetween(6.5, 10.0);
+    }
+
+    private static long busiest(Tape tape, int spanUs) {
+        return Collections.max(IntStream.range(0, tape.rows())
+                .boxed()
+                .collect(Collectors.groupingBy(row -> tape.dueUs(row) / spanUs, Collectors.counting()))
+                .values());
     }
 
     @Test
