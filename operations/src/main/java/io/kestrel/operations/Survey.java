@@ -7,6 +7,7 @@ import io.kestrel.operations.ClusterStatus.StreamState;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 
 /** Asks every node and the bus at once, and puts their answers together. */
 final class Survey {
+    private static final int FULL_BELOW_MIB = 64;
+
     private final Cluster cluster;
     private final ClusterConfig config;
 
@@ -72,8 +75,17 @@ final class Survey {
             String cause =
                     String.valueOf(failure.getMessage()).replace(node.name() + " at " + node.address() + ": ", "");
             boolean down = pid == 0 && (process.hasRunHere() || cause.contains("Connection refused"));
-            return new NodeState(node, down ? "down" : "unreachable", 0, pid, down ? "" : cause, null);
+            return new NodeState(node, down ? "down" : "unreachable", 0, pid, down ? whyDown(process) : cause, null);
         });
+    }
+
+    /** A node that a full disk has stopped may have had no room to log it. */
+    private static String whyDown(NodeProcess process) {
+        File folder = process.node().dataDir().toFile();
+        long freeMib = folder.getUsableSpace() >> 20;
+        return process.hasRunHere() && folder.exists() && freeMib < FULL_BELOW_MIB
+                ? "its disk is full, with " + freeMib + " MiB free"
+                : "";
     }
 
     private CompletableFuture<List<BusCall.Cursor>> askBus(String stream, Duration timeout) {
