@@ -54,7 +54,10 @@ class VenueCommandsTest {
         local.run("deposit --account 999 --asset 0 --amount 1 --id wire-4").failedWith(2, "there is no account 999");
         local.run("deposit --account 2 --asset 0 --amount -1 --id wire-5").failedWith(2, "--amount must be above 0");
 
-        assertThat(local.ok("balances --account 2")).containsExactly("account,asset,available,frozen", "2,0,60,0");
+        assertThat(local.ok("balances --account 2"))
+                .containsExactly(
+                        "account,asset,available,frozen,symbol,decimals,available_amount,frozen_amount",
+                        "2,0,60,0,,0,60,0");
     }
 
     @Test
@@ -67,7 +70,7 @@ class VenueCommandsTest {
                 .anyMatch(row -> row.startsWith("19,1,"))
                 .anyMatch(row -> row.startsWith("21,2,"))
                 .hasSize(25);
-        assertThat(local.ok("instruments")).contains("9,ACME,0.01,100,1,open,open,none");
+        assertThat(local.ok("instruments")).contains("9,ACME,0.01,100,1,open,open,none,9,0,1,1,false");
         try (TestTrader trader = funded(21)) {
             assertThat(trader.buy(9, 5, 2)).isEqualTo(Outcome.ACCEPTED);
         }
@@ -176,10 +179,10 @@ class VenueCommandsTest {
     @Test
     void rulesStartOnlyAtAVersionThatEveryMemberKnows() {
         for (String group : List.of("oms-1", "matching-1")) {
-            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,1,1");
-            local.ok("rules --start 1 " + group);
-            local.run("rules --start 2 " + group).failedWith(1, "knows the rules only up to version 1");
-            local.run("rules --start 0 " + group).failedWith(2, "cannot go back");
+            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,2,2");
+            local.ok("rules --start 2 " + group);
+            local.run("rules --start 3 " + group).failedWith(1, "knows the rules only up to version 2");
+            local.run("rules --start 1 " + group).failedWith(2, "cannot go back");
         }
     }
 
