@@ -14,6 +14,8 @@ import io.kestrel.state.Pool;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Answers queries. They run on the thread that takes orders, so each page is a bounded piece of work. */
 final class Queries {
@@ -111,7 +113,10 @@ final class Queries {
                         listed.instrument(), venue.state(id), venue.effectivePressure(matchingGroup), listed.terms()));
             }
         }
-        return new OmsReply.Instruments(page, id < venue.highestInstrument());
+        IntStream assets = page.stream()
+                .map(Listing::instrument)
+                .flatMapToInt(instrument -> IntStream.of(instrument.base(), instrument.quote()));
+        return new OmsReply.Instruments(page, id < venue.highestInstrument(), definitions(assets));
     }
 
     /** The accounts that have had a login, a transfer or a setting of their own. */
@@ -142,17 +147,29 @@ final class Queries {
         int last = Math.min(get.lastAccount(), state.accounts.highestUsedAccount());
         for (int account = first; account <= last; account++) {
             if (account - first == PAGE_ACCOUNTS) {
-                return new OmsReply.Balances(page, true, account, -1);
+                return balances(page, true, account, -1);
             }
             int afterAsset = account == first ? get.afterAsset() : -1;
             for (Balance balance : balancesOf(account, afterAsset)) {
                 if (page.size() == PAGE_ITEMS) {
-                    return new OmsReply.Balances(page, true, account, balance.asset() - 1);
+                    return balances(page, true, account, balance.asset() - 1);
                 }
                 page.add(balance);
             }
         }
-        return new OmsReply.Balances(page, false, 0, 0);
+        return balances(page, false, 0, 0);
+    }
+
+    private OmsReply balances(List<Balance> page, boolean more, int resumeAccount, int resumeAfterAsset) {
+        List<Asset> assets = definitions(page.stream().mapToInt(Balance::asset));
+        return new OmsReply.Balances(page, more, resumeAccount, resumeAfterAsset, assets);
+    }
+
+    private List<Asset> definitions(IntStream assets) {
+        return assets.distinct()
+                .mapToObj(state.assets::find)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private List<Balance> balancesOf(int account, int afterAsset) {
