@@ -43,6 +43,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private int maxFrameBytes;
     private int version;
     private boolean dialled;
+    private boolean fromNode;
     private boolean known;
     private boolean open;
     private boolean closed;
@@ -186,7 +187,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
 
     @Override
     public boolean isOutsider() {
-        return !dialled && (identity == null || identity.scope() != Scope.NODE);
+        return !dialled && !fromNode;
     }
 
     @Override
@@ -240,6 +241,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         Identity proven = requireNonNull(handshake).onFrame(frame, this::write);
         if (proven != null) {
             identity = proven;
+            fromNode = proven.scope() == Scope.NODE;
             version = handshake.version();
             if (!dialled && proven.scope() == Scope.READ) {
                 maxFrameBytes = Math.min(maxFrameBytes, MAX_READERS_FRAME_BYTES);
