@@ -215,8 +215,10 @@ public final class GroupLink {
                 if (probedNs - heardNs > SILENT_NS) {
                     dialer.redial();
                 }
+                // On a silent link the word would arrive once the cut has healed, and seem to be about a later leader.
+                boolean stranded = lost && listener.needsLeader() && heardNs - probedNs > 0;
                 probedNs = nowNs;
-                send(link, new NodeMessage.Watch(lost && listener.needsLeader()));
+                send(link, new NodeMessage.Watch(stranded));
             }
         }
 

@@ -31,6 +31,11 @@ class GivingWayTest {
             for (LoneFault.Way way : LoneFault.Way.values()) {
                 var scenario = new Scenario(way == LoneFault.Way.BOTH ? 3 : 5);
                 fault.play(scenario.exchange, group, way);
+                Replica heir = scenario.awaitLeader(group);
+
+                // What was held up now arrives, and is no reason for another election.
+                scenario.waitSeconds(1);
+                assertThat(scenario.awaitLeader(group)).isEqualTo(heir);
                 scenario.healAndAudit();
             }
         }
