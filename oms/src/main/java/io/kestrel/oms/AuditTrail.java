@@ -90,10 +90,6 @@ final class AuditTrail {
                 .toList();
     }
 
-    long bytes() {
-        return underFirstRules.bytes() + recentBytes();
-    }
-
     private long recentBytes() {
         return (long) pieces.size() * PIECE_BYTES;
     }

@@ -57,10 +57,6 @@ final class ForgottenKeys {
         return fields.get(LATEST_USE_MS);
     }
 
-    long bytes() {
-        return (long) blocks.size() * BLOCK_BYTES;
-    }
-
     // The fingerprint is a hash already: five probes come from its low word, and three and the block from its high one.
 
     private long blockOf(Fingerprint key) {

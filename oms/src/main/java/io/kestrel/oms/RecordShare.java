@@ -20,6 +20,10 @@ enum RecordShare {
         return capacities.of(Capacity.RECORD_BYTES) * percent / 100;
     }
 
+    long capacityFor(long bytes) {
+        return bytes * 100 / percent;
+    }
+
     /** For what may never be dropped. The first rules had no limit. */
     void refuseBeyond(long wantedBytes, OmsState state, String what) {
         RefusedException.refuseIf(

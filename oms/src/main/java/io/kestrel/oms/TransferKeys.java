@@ -135,10 +135,6 @@ final class TransferKeys {
         }
     }
 
-    long bytes() {
-        return (long) keys.size() * ROW_BYTES + forgotten.bytes();
-    }
-
     private int insert(Fingerprint key, Transfer transfer) {
         int row = key.insertInto(keys);
         keys.set(row, CONTENT, content(transfer));

@@ -44,9 +44,11 @@ final class Treasury {
         state.venue.set(Venue.SUPPLY_CAP, cap);
     }
 
-    /** What all the {@link RecordShare}s take. */
+    /** The least capacity whose shares hold the records that cannot make room. The others are full in normal use. */
     long recordBytes() {
-        return keys.bytes() + state.auditTrail.bytes() + ListingDraft.bytes(state) + state.revocations.bytes();
+        return Math.max(
+                RecordShare.LISTINGS.capacityFor(ListingDraft.bytes(state)),
+                RecordShare.REVOCATIONS.capacityFor(state.revocations.bytes()));
     }
 
     TransferKeys keys() {

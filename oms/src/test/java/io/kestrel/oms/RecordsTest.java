@@ -70,6 +70,7 @@ class RecordsTest {
         assertThat(failure(deposit("new", oms.timeMs + TransferKeys.SKEW_MS + 1)))
                 .containsAnyOf("future", "long ago");
         assertThat(cash()).isEqualTo(sent.size());
+        assertThat(oms.machine.alarms()).isEmpty();
     }
 
     @Test
@@ -99,6 +100,7 @@ class RecordsTest {
         upgrade();
         assertThat(firstFailure(at -> new OmsChange.Revoke(new Identity(Scope.READ, "reader", at))))
                 .contains("no room for more revoked keys");
+        assertThat(oms.machine.alarms()).singleElement().asString().startsWith("record_bytes has");
         assertThat(firstFailure(at -> new OmsChange.AddAsset(Asset.named(10 + at, "A" + at, 0), false)))
                 .contains("no room for more assets and instruments");
         OmsChange list = new OmsChange.ListInstruments(List.of(new Instrument(9, "P", "1", "1", 1)));

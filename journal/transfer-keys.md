@@ -1,0 +1,41 @@
+# Transfer keys: once, for good, in bounded memory
+
+A group refused every transfer after its 10 millionth key, and kept an audit entry for each without any limit. A key is any
+text, so it says nothing of its age.
+
+| Option | What happens when memory is full |
+| --- | --- |
+| Forget the oldest | A late retry is paid twice |
+| Require a time with each key, and refuse old ones | Exact, but every existing script stops on that day. A time filled in by the command is new on each retry, and pays twice |
+| Move the oldest to a Bloom filter, and refuse what it may hold | Never pays twice, and needs nothing of the sender. New keys are refused more and more often |
+| **The filter, and an optional time that skips it** | Chosen. Old scripts go on for many millions more, and those that give a time for good |
+
+All keys enter the filter, with a time or without, so a retry that omits the time is still caught.
+
+One state machine was sent single deposits under distinct keys, 10 ms of log time apart, every tenth with a time. So the
+last two options ran side by side. Refusals among the latest 1.8 million keys without a time, and 200,000 with one:
+
+| Transfers so far | 48 MB, without | 48 MB, with | 300 MB, either |
+| --- | --- | --- | --- |
+| 4 million | 0 | 0 | 0 |
+| 6 million | 24 | 0 | 0 |
+| 10 million | 1,010 | 0 | 0 |
+| 14 million | 8,666 | 0 | 0 |
+| 24 million | 127,415 | 0 | Not run |
+
+Every 9,973rd key was sent again at each 2 million, and none was applied. Memory stayed at 36 and 225 MB. The same 48 MB as
+an exact table would have stopped for good at 750,000 keys.
+
+The filter's blocks are allocated as keys reach them. One array would be zeroed in a single entry, up to 1.7 GB. A chain of
+small filters could grow with the memory, but its mistakes add up over the chain: by the formula, 1.3% for twenty filters at
+16 bits a key, against 0.06% for one.
+
+At first `capacity` showed the bytes of all records. Keys and the audit trail are full in normal use, which read 75%, while
+revocations could be refused at 10%. It now shows only what cannot make room.
+
+## Keys that lost their characters
+
+Under `LANG=C`, Java turns each non-ASCII byte of an argument into U+FFFD, so `Überweisung-ä` and `Überweisung-ö` were one key.
+Mending the launcher alone would have paid each such transfer again on its first retry, under its true spelling. So a new key
+is also looked up as 0.1.0 would have garbled it. A match with the same movements is refused rather than answered "already
+done", because it may be the other transfer, which 0.1.0 never paid.
