@@ -1,8 +1,8 @@
 # Capacities: refusing before memory runs out
 
 One account's one-lot orders ran every matching replica out of memory, at 4.1 million orders under a cap of 1.26 GiB, and
-each restart died on the same entry. Order management threw inside apply at 8,388,608 accounts. Only one design of each
-part below was built, so the comparisons are by reasoning.
+each restart died on the same entry. Order management threw inside apply at 8,388,608 accounts. Except for the division
+of memory, only one design of each part below was built, so the comparisons are by reasoning.
 
 ## Where the figure comes from
 
@@ -20,7 +20,7 @@ That is five to ten times the usual. An operator who trusts the traders can say 
 
 ## Dividing the memory
 
-Fixed proportions came first. By arithmetic, they left a host of 8 GiB room for 300,000 holdings while most of its memory
+Fixed proportions came first (b3df1e5). By arithmetic, they left a host of 8 GiB room for 300,000 holdings while most of its memory
 stood empty, and the benchmark's tape has a million. Letting every table take what is free would let one trader's orders
 take the room for accounts, for good, because memory is never given back. So tables borrow only for logins and deposits.
 
@@ -37,6 +37,10 @@ costs a look-up on every order and shows empty balances. The look-up is made onl
 
 A stopped account had 200,000 cancels accepted in 10 s. Refusing them keeps them from matching, but a refusal is a retained
 report too, so it does nothing for the retention. That pressure has to come before the log, and is the gateway's.
+With both, the same flood for 10 s on a local cluster had 500 cancels accepted and 17,231 refused (one run).
+
+A funded account with no rate limit can still write reports as fast as it can trade, and so shorten everyone's retention.
+Only `limits` bounds that.
 
 ## Long gaps between open orders
 

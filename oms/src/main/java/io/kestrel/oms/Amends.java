@@ -161,11 +161,6 @@ final class Amends {
         return pool.get(amend, REQUEST);
     }
 
-    /** The most that there have ever been at once. */
-    int peak() {
-        return pool.limit() - 1;
-    }
-
     int count() {
         return pool.size();
     }

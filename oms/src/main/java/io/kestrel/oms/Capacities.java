@@ -52,10 +52,6 @@ final class Capacities {
 
     private final ToLongFunction<Capacity> taken;
 
-    Capacities(Memory memory) {
-        this(memory, table -> 0);
-    }
-
     /** {@code taken} gives the rows that a table has memory for already. Memory is never given back. */
     Capacities(Memory memory, ToLongFunction<Capacity> taken) {
         tables = memory.array(TABLES.length * TABLE_WORDS);
@@ -199,9 +195,9 @@ final class Capacities {
         return Math.max(taken.applyAsLong(table) * size.rowBytes, size.bytesOf(setByOperator(table)));
     }
 
-    /** The other tables cannot tell how much memory they have ever taken, so they keep their whole part. */
+    /** The other tables keep their whole part, however full these are. */
     private static boolean lends(Capacity table) {
-        return table != Capacity.WAITING_REQUESTS && table != Capacity.NOTE_BYTES && table != Capacity.RECORD_BYTES;
+        return table == Capacity.OPEN_ORDERS || table == Capacity.ACCOUNTS || table == Capacity.HOLDINGS;
     }
 
     private long get(Capacity table, int word) {

@@ -75,11 +75,7 @@ record Occupancy(OmsState state) {
 
     /** The rows that a table has memory for already. */
     long taken(Capacity table) {
-        return switch (table) {
-            case OPEN_ORDERS -> state.orders.limit() - 1;
-            case PENDING_AMENDS -> state.amends.peak();
-            default -> used(table);
-        };
+        return table == Capacity.OPEN_ORDERS ? state.orders.limit() - 1 : used(table);
     }
 
     private long used(Capacity table) {
@@ -93,7 +89,9 @@ record Occupancy(OmsState state) {
                         .mapToLong(state.sent::waiting)
                         .max()
                         .orElse(0);
-            case NOTE_BYTES, RECORD_BYTES -> 0;
+            case NOTE_BYTES -> state.notebooks.bytes();
+            // The treasury counts these.
+            case RECORD_BYTES -> 0;
         };
     }
 }
