@@ -25,8 +25,8 @@ whose factors contradict the units is retired, and the pair goes on under a new 
 
 Which listing was right cannot be known. Retiring them all until the operator chooses would stop a venue whose only fault
 is one forgotten listing. So the lowest number decides, rather than the earliest, because an added group was given its
-instruments by number. That guess is wrong for a venue that kept the 600 default instruments and traded only its own, which
-a trial upgrade showed at once; `--revalue` is the way out. It changes no factor, only which listings count as retired.
+instruments by number. That guess is wrong for a venue that kept the 600 default instruments and traded only its own, as
+a trial upgrade confirmed; `--revalue` is the way out. It changes no factor, only which listings count as retired.
 
 The retirement's alarm first ended when the instrument was halted. That was bad advice, since a halt refuses the cancels
 that wind it down, and a revaluation can retire 600 at once. It now ends with `clear-alarm`.

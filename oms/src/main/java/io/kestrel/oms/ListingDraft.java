@@ -78,14 +78,14 @@ final class ListingDraft {
         for (Listed theirs : copy.listings()) {
             Instrument instrument = theirs.instrument();
             checkForm(instrument);
+            refuseIf(
+                    asset(instrument.base()) == null || asset(instrument.quote()) == null,
+                    "instrument " + instrument.id() + " was copied before its assets");
+            refuseIf(
+                    theirs.terms().baseUnits() < 1 || theirs.terms().quoteUnits() < 1,
+                    "instrument " + instrument.id() + " needs positive factors");
             Listed own = listing(instrument.id());
             if (own == null) {
-                refuseIf(
-                        asset(instrument.base()) == null || asset(instrument.quote()) == null,
-                        "instrument " + instrument.id() + " was copied before its assets");
-                refuseIf(
-                        theirs.terms().baseUnits() < 1 || theirs.terms().quoteUnits() < 1,
-                        "instrument " + instrument.id() + " needs positive factors");
                 add(instrument, judged(theirs).terms());
             } else if (!own.equals(judged(theirs))) {
                 throw listedAlready(own);

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Asset;
@@ -16,7 +17,11 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.TradingState;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class AssetsTest {
@@ -156,9 +161,7 @@ class AssetsTest {
     void aLaterGroupIsGivenTheSameUnitsAndFactorsInAnyOrder() {
         TestOms first = upgraded();
         first.apply(list(new Instrument(3, "ETH-USD", "0.01", "0.001", 1, 12, 0)));
-        List<Change.Listed> listed = listings(first).stream()
-                .map(listing -> new Change.Listed(listing.instrument(), listing.terms()))
-                .toList();
+        List<Change.Listed> listed = listed(first);
         TestOms later = group();
 
         assertThat(failure(later, new OmsChange.CopyListings(List.of(), listed)))
@@ -182,6 +185,68 @@ class AssetsTest {
         assertThat(oms.machine.alarms()).singleElement().asString().contains("contradicted its orders");
         oms.apply(new OmsChange.ClearAlarm(1));
         assertThat(oms.machine.alarms()).isEmpty();
+    }
+
+    @Test
+    void whateverOperatorsDoEveryOpenListingIsExactAndACopyIsAlike() {
+        List<String> decimals = List.of("1", "0.01", "0.0001", "0.00001", "0.000001", "0.0000001", "0.005", "100", "0");
+        List<String> symbols = List.of("BTC-USD", "ETH-USD", "RETIRED.11", "RETIRED.12", "A", "B", "C", "");
+        List<Integer> ids = List.of(-1, 0, 0, 0, 1, 2, 11, 12, 13, Integer.MAX_VALUE);
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            TestOms oms = upgraded();
+            for (int step = 0; step < 200; step++) {
+                Instrument instrument = new Instrument(
+                        any(random, ids),
+                        any(random, symbols),
+                        any(random, decimals),
+                        any(random, decimals),
+                        1,
+                        any(random, ids),
+                        any(random, ids));
+                Asset asset = new Asset(any(random, ids), any(random, symbols), any(random, decimals));
+                Change.Listed listed = new Change.Listed(instrument, new Terms(random.nextInt(3), 1, false));
+                oms.change(any(
+                        random,
+                        List.of(
+                                list(instrument),
+                                new OmsChange.AddAsset(asset, true),
+                                new OmsChange.CopyListings(List.of(asset), List.of(listed)),
+                                new OmsChange.SetTrading(instrument.id(), TradingState.OPEN))));
+            }
+
+            Map<Integer, Asset> assets = assets(oms).stream().collect(Collectors.toMap(Asset::id, asset -> asset));
+            assertThat(listings(oms))
+                    .as("seed " + seed)
+                    .map(listing -> listing.instrument().symbol())
+                    .doesNotHaveDuplicates();
+            assertThat(listings(oms))
+                    .as("seed " + seed)
+                    .filteredOn(listing -> listing.state() == TradingState.OPEN)
+                    .allSatisfy(open -> {
+                        Instrument pair = open.instrument();
+                        BigDecimal lot = new BigDecimal(pair.lot());
+                        assertThat(new BigDecimal(requireNonNull(assets.get(pair.base()))
+                                        .amount(open.terms().baseUnits())))
+                                .isEqualByComparingTo(lot);
+                        assertThat(new BigDecimal(requireNonNull(assets.get(pair.quote()))
+                                        .amount(open.terms().quoteUnits())))
+                                .isEqualByComparingTo(lot.multiply(new BigDecimal(pair.tick())));
+                    });
+            TestOms later = group();
+            later.apply(new OmsChange.CopyListings(assets(oms), listed(oms)));
+            assertThat(listed(later)).as("seed " + seed).isEqualTo(listed(oms));
+        }
+    }
+
+    private static <T> T any(Random random, List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private static List<Change.Listed> listed(TestOms oms) {
+        return listings(oms).stream()
+                .map(listing -> new Change.Listed(listing.instrument(), listing.terms()))
+                .toList();
     }
 
     private static TestOms group() {
