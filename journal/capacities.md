@@ -12,6 +12,11 @@ of memory, only one design of each part below was built, so the comparisons are 
 | A number in the cluster's file | The file is written on one host, and is wrong after a restore onto smaller ones |
 | **The leader asks every member, and logs the least** | Chosen. A silent member counts as what was last logged, so its absence raises nothing |
 
+The first version read only the host's or container's size, at start. A limit on the process's data is a cap too, and can
+be set on a running node. With `prlimit --data` at 1.26 GiB on a matching node with a heap of 1 GiB, the capacity fell to
+41,940 orders. An account that rested one-lot orders 2^32 ticks apart was refused after 26,213, a bystander was not, and
+the node lived (one run).
+
 Matching's memory limits order management's table of orders, because an order leaves that table last. Counting orders for
 each matching group would allow more with many groups, at the cost of a counter on every order's path. It was not built.
 

@@ -3,8 +3,11 @@ package io.kestrel.operations;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
-/** Divides a host's memory among the replicated state of the nodes on it. */
+/** The memory that a node can give to its replicated state: its part of the host's, within its process's limits. */
 public final class StateMemory {
     /** Beside each node's heap and state: the log, the rings, network buffers and the JVM itself. */
     private static final long FIXED_BYTES = 256L << 20;
@@ -15,7 +18,38 @@ public final class StateMemory {
     /** Hosts of one kind report slightly different sizes from boot to boot. */
     private static final long STEP_BYTES = 32L << 20;
 
-    private StateMemory() {}
+    private final ClusterConfig config;
+    private final NodeConfig node;
+    private ProcessLimits limits = ProcessLimits.own();
+    /** Measured when the limits were set, because afterwards it is the state that uses the room up. */
+    private long roomBytes = limits.room();
+
+    /** For the node that this process runs, before it has loaded its state. */
+    public StateMemory(ClusterConfig config, NodeConfig node) {
+        this.config = config;
+        this.node = node;
+    }
+
+    /** Tells of the bytes every second, from a thread of its own, since a container's or a process's limit can change. */
+    public void watch(LongConsumer listener) {
+        var unused = Executors.newSingleThreadScheduledExecutor(task -> {
+                    Thread thread = new Thread(task, "state-memory");
+                    thread.setDaemon(true);
+                    return thread;
+                })
+                .scheduleWithFixedDelay(() -> listener.accept(bytes()), 1, 1, TimeUnit.SECONDS);
+    }
+
+    public long bytes() {
+        ProcessLimits now = ProcessLimits.own();
+        if (!now.equals(limits)) {
+            limits = now;
+            roomBytes = now.room();
+        }
+        // These limits count what is mapped, and arrays are mapped at up to twice their size.
+        return Math.min(
+                bytesFor(config, node, Host.local()), Math.max(STEP_BYTES, roomBytes / 2 / STEP_BYTES * STEP_BYTES));
+    }
 
     public static long bytesFor(ClusterConfig config, NodeConfig node, Host host) {
         List<NodeConfig> beside = config.nodes().stream()
