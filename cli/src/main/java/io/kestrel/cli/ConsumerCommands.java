@@ -42,6 +42,9 @@ final class ConsumerCommands {
     static final class Register extends ConsumerCommand {
         @Override
         void run(Cluster cluster) {
+            if (BusCall.isReserved(name)) {
+                throw new IllegalArgumentException(name + " is reserved for the cluster's own consumers");
+            }
             send(cluster, new BusCall.Register(stream, name)).consumers().stream()
                     .filter(cursor -> cursor.consumer().equals(name))
                     .forEach(cursor -> System.out.println(name + " holds " + stream + " after ID " + cursor.id()));

@@ -3,7 +3,6 @@ package io.kestrel.ledger;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
@@ -17,10 +16,6 @@ public final class Backfill implements AutoCloseable {
     public Backfill(NodeConfig ledger, String cluster, String stream) {
         this.tables = new Tables(Database.of(ledger), cluster);
         this.stream = stream;
-    }
-
-    public Backfill(NodeConfig ledger, String cluster, int omsGroup) {
-        this(ledger, cluster, Streams.trades(omsGroup));
     }
 
     public Position cursor() throws SQLException {

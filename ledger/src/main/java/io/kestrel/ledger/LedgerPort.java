@@ -23,7 +23,7 @@ final class LedgerPort implements Link.Listener {
     static final int MAX_REQUEST_BYTES = 1 << 10;
 
     private static final Set<Scope> READERS = Set.of(Scope.READ, Scope.ADMIN, Scope.NODE);
-    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_WAITING = 64;
     private static final int MAX_WAITING_A_KEY = 16;
 

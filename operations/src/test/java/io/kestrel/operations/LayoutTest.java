@@ -42,7 +42,7 @@ class LayoutTest {
                 .matchingGroups(2)
                 .toConfig(HOME);
 
-        for (String group : List.of("oms-1", "matching-1", "matching-2", "bus-1")) {
+        for (String group : List.of("oms-1", "matching-1", "matching-2", "bus-1", "ledger")) {
             assertThat(config.members(group))
                     .extracting(member -> member.address().host())
                     .hasSize(3)

@@ -57,6 +57,10 @@ final class LedgerCheck {
 
     /** {@code ends} has where each stream ended while {@code atRest} held. Ledgers that do not answer are left out. */
     void check(ClusterStatus status, Map<String, Position> ends, BooleanSupplier atRest) {
+        status.group(NodeConfig.LEDGER).stream()
+                .filter(ledger ->
+                        ledger.role().equals("serving") && !ledger.note().isEmpty())
+                .forEach(ledger -> findings.accept(ledger.summary()));
         for (String stream : Ledgers.streams(cluster.config())) {
             Position end = ends.get(stream);
             if (end != null) {
@@ -150,10 +154,10 @@ final class LedgerCheck {
     }
 
     private static String describe(Gap gap) {
-        if (gap.isJump()) {
+        if (gap.isJump() && gap.cause() == Gap.Cause.RESTORE) {
             return String.format(
                     Locale.ROOT,
-                    "none that followed ID %,d before the restore to generation %d, if there were any",
+                    "lacks any that followed ID %,d before the restore to generation %d",
                     gap.from().id(),
                     Generations.of(gap.to().id()));
         }
@@ -184,8 +188,7 @@ final class LedgerCheck {
         books.corrections()
                 .forEach(found -> findings.accept(String.format(
                         Locale.ROOT,
-                        "ledger: the %s of oms-%d at %s set %,d balances to other than the record before it gives;"
-                                + " that day's statement has the entries",
+                        "ledger: the %s of oms-%d at %s undid posted entries in %,d balances; see that day's statement",
                         found.cause(),
                         found.omsGroup(),
                         found.time(),

@@ -132,7 +132,9 @@ public final class Books {
     private void apply(List<Period> periods, long id, Change change) {
         Change.Event event = change.event();
         if (event instanceof Change.OpeningStarted started) {
-            periods.add(new Period(id, change, started.cause()));
+            // A group that starts again has been restored from a backup of 0.1.0.
+            boolean again = started.cause() == Change.Cause.START && !periods.isEmpty();
+            periods.add(new Period(id, change, again ? Change.Cause.RESTORE : started.cause()));
         }
         if (periods.isEmpty()) {
             // The opening before this change is in a gap.

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DailyStatementTest {
     private static final LocalDate MONDAY = LocalDate.parse("2027-01-04");
@@ -68,15 +70,16 @@ class DailyStatementTest {
         assertThatThrownBy(() -> statement(MONDAY, ZoneOffset.UTC, 9)).hasMessageContaining("account 9");
     }
 
-    @Test
-    void anUpgradeBringsBalancesForwardAndARestoreIsAnEntry() {
+    @ParameterizedTest
+    @EnumSource(names = {"RESTORE", "START"})
+    void anUpgradeBringsBalancesForwardAndARestoreIsAnEntry(Change.Cause cause) {
         trade(1, 0, 1, 10_000);
         // Only the buyer's group had settled this one when the two opened.
         trade(1, 0, 2, 10_000);
         open(1, NOON, Change.Cause.START, 2, new Change.OpeningBalance(1, USD, 400_000));
         open(2, NOON, Change.Cause.START, 1, new Change.OpeningBalance(2, ETH, 30_000));
         trade(1, NOON + 1, 3, 10_000);
-        open(1, NOON + 2, Change.Cause.RESTORE, 3, new Change.OpeningBalance(1, USD, 400_000));
+        open(1, NOON + 2, cause, 3, new Change.OpeningBalance(1, USD, 400_000));
 
         assertThat(statement(MONDAY, ZoneOffset.UTC, 1))
                 .startsWith(
