@@ -58,6 +58,7 @@ class UpgradeTest {
             checkStreams(printed, cluster);
             local.ok("verify");
         }
+        HostsTest.assertPrivate(dir.resolve("data"));
         try (Stream<Path> files = Files.walk(dir)) {
             assertThat(files).noneMatch(file -> file.toString().contains("damaged-"));
         }
@@ -77,7 +78,9 @@ class UpgradeTest {
                             1,
                             "results-1: IDs %d to %d"
                                     .formatted(atBackup.lastId("results-1") + 1, atEnd.lastId("results-1")));
-            local.ok(restore + " --accept-data-loss");
+            // The withdrawal and the revocation that followed the backup are in no stream.
+            assertThat(local.ok(restore + " --accept-data-loss"))
+                    .anyMatch(line -> line.contains("published no changes"));
             local.ok("up");
             local.ok("verify");
 

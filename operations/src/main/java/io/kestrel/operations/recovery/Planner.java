@@ -161,12 +161,10 @@ public final class Planner {
 
     /** Names what an order-management group has done since the backup, and the bus does not show. */
     private void compare(String group, @Nullable Positions now, List<Plan.Tail> tails) throws IOException {
-        if (now == null || cluster.config().generation() != backup.manifest().generation()) {
-            missing.add(group + ": any orders, and any unpublished transfers or revocations, since " + backup.time()
-                    + ". Nothing proves that there are none, because "
-                    + (now == null
-                            ? "its data folders on this machine cannot elect a leader"
-                            : "it has been restored since"));
+        String doubt = now == null ? "its data folders on this machine cannot elect a leader" : doubtAbout(group);
+        if (now == null || !doubt.isEmpty()) {
+            missing.add(group + ": any orders, transfers and revocations since " + backup.time()
+                    + " that are not named here. Nothing proves that there are none, because " + doubt);
             return;
         }
         Positions then = backup.positionsOf(group);
@@ -184,6 +182,18 @@ public final class Planner {
                         + " could not publish");
             }
         }
+    }
+
+    /** Why a group's streams may not show all that it has done since the backup; empty if they do. */
+    private String doubtAbout(String group) {
+        String changes = Streams.changes(Streams.source(group));
+        if (cluster.config().generation() != backup.manifest().generation()) {
+            return "it has been restored since";
+        }
+        boolean predatesChanges = backup.manifest().groups().contains(group)
+                && backup.manifest().streams().stream()
+                        .noneMatch(saved -> saved.name().equals(changes));
+        return predatesChanges ? "the backup is from 0.1.0, which published no changes; see kestrel history" : "";
     }
 
     private Position compare(Manifest.Published stream, Remains remains) throws IOException {
