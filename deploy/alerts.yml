@@ -86,7 +86,7 @@ groups:
           runbook: '`kestrel status` gives the cause. Bring back the receiver or the database, and output resumes by itself.'
 
       - alert: KestrelConsumerStalled
-        expr: kestrel_stream_consumed_id{stream=~"(results|trades)-.*", group!~"bus-.*"} < kestrel_stream_published_id and changes(kestrel_stream_consumed_id[1m]) == 0
+        expr: kestrel_stream_consumed_id{stream=~"(results|trades|changes)-.*", group!~"bus-.*"} < kestrel_stream_published_id and changes(kestrel_stream_consumed_id[1m]) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -157,7 +157,7 @@ groups:
           runbook: 'Run `kestrel capacity`. Move memory to the table, give the smallest member more, or set `kestrel limits` for the largest account.'
 
       - alert: KestrelStrayResults
-        expr: max by (job, group) (increase(kestrel_stray_results_total[10m])) > 0
+        expr: max by (job, group) (kestrel_stray_results_total) > 0
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.group }} got results that contradict its orders'
