@@ -26,7 +26,9 @@ final class ReplicaProcess {
 
     static void run(NodeStart start) throws IOException {
         try (FileDisk disk = FileDisk.lock(start.node().dataDir())) {
-            Node node = open(start, disk);
+            StateMemory memory = new StateMemory(start.config(), start.node());
+            Node node = open(start, disk, memory.bytes());
+            memory.watch(bytes -> start.loop().execute(() -> node.withStateBytes(bytes)));
             start.watch().onGrowth(start.loop(), node::onGrowth);
             start.probes().add(start.loop(), node::measure);
             rehearseFailover(start);
@@ -35,13 +37,12 @@ final class ReplicaProcess {
         }
     }
 
-    private static Node open(NodeStart start, FileDisk disk) throws IOException {
+    private static Node open(NodeStart start, FileDisk disk, long stateBytes) throws IOException {
         ClusterConfig config = start.config();
         EventLoop loop = start.loop();
         String name = start.node().name();
         SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
         witness.keep(loop::log);
-        long stateBytes = StateMemory.bytesFor(config, start.node(), Host.local());
         if (config.kafka().isEmpty()) {
             return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness).withStateBytes(stateBytes));
         }
