@@ -57,7 +57,6 @@ final class Fence {
     private final Topics.Topic topic;
     private final BrokerLink link;
     private final BooleanSupplier abandoned;
-    private String used = "";
     private long progressNs = System.nanoTime();
 
     /** {@code link} is the one to the topic's leader that the caller will write on. */
@@ -75,7 +74,6 @@ final class Fence {
             try (var coordinator = new BrokerLink(brokers.settings(), coordinatorOf(transactionalId))) {
                 Optional<Producer> marked = markAs(transactionalId, coordinator);
                 if (marked.isPresent()) {
-                    used = transactionalId;
                     return marked.get();
                 }
             }
@@ -103,10 +101,6 @@ final class Fence {
                 }
             }
         }
-    }
-
-    String transactionalId() {
-        return used;
     }
 
     Node coordinatorOf(String transactionalId) {

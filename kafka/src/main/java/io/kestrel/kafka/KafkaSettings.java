@@ -134,10 +134,7 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
 
     Map<String, Object> forConsumer(int fetchWaitMs, int fetchBytes) {
         Map<String, Object> settings = forAdmin();
-        boolean early = TransactionWriter.DESIGN.equals("uncommitted")
-                && Thread.currentThread().getName().startsWith("kafka-read-")
-                && fetchWaitMs > 0;
-        settings.put("isolation.level", early ? "read_uncommitted" : "read_committed");
+        settings.put("isolation.level", "read_committed");
         settings.put("auto.offset.reset", "none");
         settings.put("allow.auto.create.topics", false);
         settings.put("max.poll.records", TopicReader.BLOCK_MESSAGES);

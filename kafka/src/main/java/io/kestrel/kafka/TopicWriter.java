@@ -48,13 +48,6 @@ final class TopicWriter implements AutoCloseable {
         Topics.Topic topic = new Topics(brokers).checkStream(stream);
         try (var link = new BrokerLink(brokers.settings(), topic.leader())) {
             var fence = new Fence(brokers, topic, link, session::isOver);
-            if (!TransactionWriter.DESIGN.isEmpty()) {
-                new TransactionWriter(brokers, partition, probe).publish(session, fence, tail -> {
-                    latestSeen = tail.epoch();
-                    requireNotSuperseded(session.epoch());
-                });
-                return;
-            }
             Fence.Producer producer = fence.mark();
             if (!session.confirmLeadership()) {
                 return;
