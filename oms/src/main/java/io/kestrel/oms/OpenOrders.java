@@ -198,11 +198,6 @@ final class OpenOrders {
         return getInt(record, HOLDING);
     }
 
-    /** What one open lot has frozen: its price or 1, chosen without a branch because sides cannot be predicted. */
-    static long frozenPerLot(long record) {
-        return 1 + ((price(record) - 1) & -(getInt(record, BITS) & 1));
-    }
-
     long request(long record) {
         return pages.request(getInt(record, PAGE), place(record));
     }
