@@ -47,5 +47,8 @@ A socket that is closed with unread bytes is reset, so a clean close that acknow
 Any doubt ends in a repeat, never a loss. That includes a trader who was never sent an older message on this connection:
 Philadelphia does not ask for a gap that the Logon shows until another message comes.
 
+Over TLS this failed at first: the gateway answered the trader's close_notify, and that answer reset the closed socket. Nothing
+is written after the Logout now.
+
 The confirmation is saved after the close, and the trader's next logon fences that save. So a logon with a reset waits
 50 ms. If the save still loses, the fills come again with PossResend, as before.

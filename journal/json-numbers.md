@@ -11,7 +11,7 @@ which is the worst moment for every firm's client to need a change.
 | Smaller ranges for late generations | IDs that 0.1.0 has published would change their generation |
 | **The numbers modulo a constant below 2^53** | A logon's cursor has to be unfolded, and the whole value needs a second field |
 
-Only the last was built. 0.1.0's example runs unchanged in generations 33 and 34.
+Only the last was built. 0.1.0's example runs unchanged in generations 33, 34 and 256.
 
 The modulus must not be 2^53: generation 33 would then count 1, 2, 3 like generation 1, and a cursor from before the
 restore would be taken for a current one. The first choice, 2^53 - 2^45, failed the test of all pairs, since generation

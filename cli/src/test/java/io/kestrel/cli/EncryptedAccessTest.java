@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import quickfix.ConfigError;
 
 /** The three ways in, over TLS, on a cluster that keeps few reports. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -76,13 +77,7 @@ class EncryptedAccessTest {
 
     @Test
     void textTradersWhoseReportsAreGoneGetTheStateOfTheirOrders() throws Exception {
-        try (StockInitiator fix = new StockInitiator(
-                venue.cluster,
-                venue.cluster.tradeKey(1),
-                "SocketUseSSL=Y",
-                "EnabledProtocols=TLSv1.3",
-                "SocketTrustStore=" + trustStore,
-                "SocketTrustStorePassword=public")) {
+        try (StockInitiator fix = initiator(1, "N")) {
             fix.awaitLogon().send("D", "11=filled 55=I1 54=1 40=2 44=9 38=5");
             fix.send("D", "11=open 55=I1 54=1 40=2 44=8 38=5");
             fix.expect("150=0");
@@ -115,8 +110,37 @@ class EncryptedAccessTest {
                             .at("/orders/0/price")
                             .asText())
                     .isEqualTo("50");
-            json.expect("{'type':'snapshot','more':false,'last_report':4}");
+            assertThat(json.expect("{'type':'snapshot','more':false,'last_report':4}")
+                            .at("/balances/6/unit")
+                            .asText())
+                    .isEqualTo("0.005");
         }
+    }
+
+    @Test
+    void anOrderlyLogoutConfirmsThroughTls() throws Exception {
+        try (StockInitiator fix = initiator(17, "Y")) {
+            fix.awaitLogon().send("D", "11=a 55=I2 54=1 40=2 44=1 38=1");
+            fix.expect("150=0");
+            fix.session().logout();
+            fix.session().next();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> !fix.session().hasResponder()))
+                    .isTrue();
+            fix.session().logon();
+            fix.awaitLogon().send("H", "11=a 55=I2 54=1");
+            fix.expect("150=I");
+        }
+    }
+
+    private StockInitiator initiator(int account, String reset) throws ConfigError {
+        return new StockInitiator(
+                venue.cluster,
+                venue.cluster.tradeKey(account),
+                "ResetOnLogon=" + reset,
+                "SocketUseSSL=Y",
+                "EnabledProtocols=TLSv1.3",
+                "SocketTrustStore=" + trustStore,
+                "SocketTrustStorePassword=public");
     }
 
     @Test

@@ -47,6 +47,28 @@ class FixMeaningTest extends SharedVenue {
     }
 
     @Test
+    void aQuoteThatIsRepricedWhileItIsHitFillsExactlyItsQuantity() throws Exception {
+        venue.processes.ok("add-instrument --instrument 9 --symbol QUOTED --base 1 --quote 0");
+        try (var fix = afresh(17);
+                Trader seller = venue.trader(18)) {
+            String order = "55=QUOTED 54=1 40=2 38=100 ";
+            fix.send("D", order + "11=0 44=100");
+            Map<Integer, String> report = fix.expect("150=0");
+            int filled = 0;
+            for (int turn = 1; !"2".equals(report.get(39)); turn++) {
+                var unused = seller.sell(9, 100, 1, TimeInForce.IOC);
+                fix.send("G", order + "11=" + turn + " 41=" + (turn - 1) + " 44=" + (100 + turn % 2));
+                do {
+                    report = fix.expect("37=17-1");
+                    filled += Integer.parseInt(report.getOrDefault(32, "0"));
+                    assertThat(report.getOrDefault(38, "100")).isEqualTo("100");
+                } while (!("" + turn).equals(report.get(11)));
+            }
+            assertThat(filled).isEqualTo(100);
+        }
+    }
+
+    @Test
     void aReplaceToNoMoreThanHasFilledCancels() throws Exception {
         try (var fix = afresh(3);
                 Trader seller = venue.trader(4)) {

@@ -5,13 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
-import java.nio.channels.SocketChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,36 +72,36 @@ class TextSharesTest extends SharedVenue {
     }
 
     @Test
-    void pingsAreNotReadWhileTheirAnswersPileUp() throws Exception {
-        try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(
-                        gateway.address().host(), gateway.ports().webSocket()));
-                Selector selector = Selector.open()) {
-            String upgrade = """
-                    GET / HTTP/1.1
-                    Host: gateway
-                    Upgrade: websocket
-                    Connection: Upgrade
-                    Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==
-                    Sec-WebSocket-Version: 13
-
-                    """;
-            socket.write(StandardCharsets.US_ASCII.encode(upgrade.replace("\n", "\r\n")));
-            socket.read(ByteBuffer.allocate(1_024));
-            // Each has 122 bytes, and a mask of zeros.
-            ByteBuffer pings = ByteBuffer.allocate(1 << 16);
-            for (int at = 0; at < pings.capacity(); at += 128) {
-                pings.put(at, (byte) 0x89).put(at + 1, (byte) (0x80 | 122));
-            }
-            socket.configureBlocking(false).register(selector, SelectionKey.OP_WRITE);
-            long written = 0;
-            try {
-                while (selector.select(key -> {}, 1_000) > 0) {
-                    written += socket.write(pings.hasRemaining() ? pings : pings.clear());
+    void sessionsGiveUpHistoryRatherThanFillTheirGroupsNotes() throws Exception {
+        long usedBytes = notesUsed();
+        // About half of what these sessions would keep.
+        venue.processes.ok("capacity --table note_bytes --rows " + (usedBytes + 400_000));
+        try {
+            for (int account = 8; account <= 20; account++) {
+                try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, account, "")) {
+                    for (int order = 0; order < 400; order += 20) {
+                        for (int i = order; i < order + 20; i++) {
+                            fix.send("D", "55=I2 54=1 40=2 44=1 38=1 59=3 11=" + i);
+                        }
+                        for (int i = 0; i < 40; i++) {
+                            assertThat(fix.expect("35=8").get(150)).isIn("0", "4");
+                        }
+                    }
+                    fix.send("D", "55=I2 54=1 40=2 44=1 38=1 11=" + 350);
+                    fix.expect("150=8 103=6");
+                    fix.send("5", "");
+                    fix.expect("35=5");
                 }
-            } catch (IOException noLogonInTime) {
-                // What was written until then still counts.
             }
-            assertThat(written).isLessThan(48 << 20);
+        } finally {
+            venue.processes.ok("capacity --table note_bytes --rows 0");
         }
+    }
+
+    private long notesUsed() {
+        return venue.processes.ok("capacity").stream()
+                .filter(row -> row.contains("note_bytes"))
+                .mapToLong(row -> Long.parseLong(row.split(",", -1)[2]))
+                .sum();
     }
 }

@@ -45,6 +45,28 @@ class WebSocketTest extends SharedVenue {
     }
 
     @Test
+    void balancesAndInstrumentsNameTheirAssets() throws Exception {
+        try (JsonTrader json = logOn(11, 1, "")) {
+            venue.processes.ok("add-asset --asset 201 --symbol ETH --decimals 8");
+            venue.processes.ok("add-asset --asset 202 --symbol EUR --decimals 6");
+            venue.processes.ok(
+                    "add-instrument --instrument 7 --symbol ETH-EUR --base 201 --quote 202 --tick 0.01 --lot 0.0001");
+            venue.processes.ok("deposit --account 11 --asset 202 --amount 5000000000 --id euros");
+            json.send(order(1, "ETH-EUR", "3000.00")).expect("{'type':'accepted'}");
+
+            json.send("{'type':'get_balances','after':200}")
+                    .expect("{'balances':[{'asset':202,'symbol':'EUR','decimals':6,'unit':'0.000001',"
+                            + "'available':'2000000000','available_amount':'2000.000000',"
+                            + "'frozen':'3000000000','frozen_amount':'3000.000000'}]}");
+            json.send("{'type':'get_instruments','after':6}")
+                    .expect("{'instruments':[{'id':7,'symbol':'ETH-EUR','tick':'0.01','lot':'0.0001','state':'open',"
+                            + "'retired':false,'base':201,'quote':202,'base_symbol':'ETH','quote_symbol':'EUR'}]}");
+            json.send("{'type':'get_assets','after':201}")
+                    .expect("{'assets':[{'asset':202,'symbol':'EUR','decimals':6,'unit':'0.000001'}],'more':false}");
+        }
+    }
+
+    @Test
     void anAmendKeepsTheOrderAndCountsItsFills() throws Exception {
         try (JsonTrader json = logOn(8, 1, "");
                 Trader other = venue.trader(9)) {

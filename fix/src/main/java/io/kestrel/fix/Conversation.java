@@ -174,6 +174,10 @@ final class Conversation extends ApplicationAdapter {
             probedIndex = store.lastIndex();
             engine().sendTestRequest(PROBE + probedIndex);
         }
+        // Tickets are worth more than messages.
+        long historyBytes = room.forHistoryBytes();
+        tickets.finished.shrinkTo(historyBytes);
+        store.confirmed.shrinkTo(historyBytes - tickets.finished.bytes());
         if (notebook.isSaveDue()) {
             store.save(onSaved);
         }
@@ -189,12 +193,9 @@ final class Conversation extends ApplicationAdapter {
                 + notebook.unsavedBytes();
     }
 
-    /** Packs a page of messages, and gives up the history that there is no room for: messages before tickets. */
-    void tidy() {
+    /** Not done for every message, since in a busy session most are forgotten before they are worth packing. */
+    void packMessages() {
         store.confirmed.pack();
-        long allowedBytes = room.forHistoryBytes();
-        tickets.finished.shrinkTo(allowedBytes);
-        store.confirmed.shrinkTo(allowedBytes - tickets.finished.bytes());
     }
 
     /** Whether the trader has logged out, and would have every message if it read as far as the answer. */

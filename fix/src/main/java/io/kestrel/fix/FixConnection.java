@@ -157,7 +157,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     private void tick() {
         if (!isClosed()) {
             conversation().onStreamId(session().streamId());
-            conversation().tidy();
+            conversation().packMessages();
             conversation().engine().tick();
             serveSoon();
             server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
@@ -214,7 +214,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         if (!awaitingPeerClose && conversation().isConfirmedByLogout()) {
             awaitingPeerClose = true;
             PeerClose watch = new PeerClose((EpollSocketChannel) channel(), this::onPeerClosed);
-            channel().pipeline().addFirst(watch);
+            channel().flush().pipeline().addFirst(watch);
             unlessGoneWithin(PROMPT_MS, watch::prompt);
             unlessGoneWithin(LOGOUT_MS, () -> end(CloseCause.SILENT, ENDED));
         } else if (!awaitingPeerClose || (peerClosed && conversation().isAllSaved())) {

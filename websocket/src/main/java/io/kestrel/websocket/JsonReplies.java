@@ -2,11 +2,16 @@ package io.kestrel.websocket;
 
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Writes what a trader is told.
@@ -50,23 +55,20 @@ record JsonReplies(Listings listings, boolean folds) {
     JsonMessage snapshot(TraderMessage.Snapshot part) {
         JsonMessage json = new JsonMessage("snapshot").put("last_request", part.lastRequest());
         cursor(json, "last_report", part.lastReport(), part.streamId());
-        return balances(orders(json, part.orders()), part.balances()).put("more", part.more());
+        return balances(orders(json, part.orders()), part.balances(), part.assets())
+                .put("more", part.more());
     }
 
     JsonMessage reply(OmsReply reply) {
         if (reply instanceof OmsReply.Instruments page) {
-            JsonMessage json = new JsonMessage("instruments");
-            return json.put(
-                            "instruments",
-                            page.listings(),
-                            listing -> json.put("id", listing.instrument().id())
-                                    .put("symbol", listing.instrument().symbol())
-                                    .put("tick", listing.instrument().tick())
-                                    .put("lot", listing.instrument().lot())
-                                    .put("state", listing.state()))
+            return instruments(page).put("more", page.more());
+        } else if (reply instanceof OmsReply.Assets page) {
+            JsonMessage json = new JsonMessage("assets");
+            return json.put("assets", page.assets(), asset -> asset(json, asset))
                     .put("more", page.more());
         } else if (reply instanceof OmsReply.Balances page) {
-            return balances(new JsonMessage("balances"), page.balances()).put("more", page.more());
+            return balances(new JsonMessage("balances"), page.balances(), page.assets())
+                    .put("more", page.more());
         } else if (reply instanceof OmsReply.OpenOrders page) {
             return orders(counter(new JsonMessage("orders"), "last_report", page.lastReport()), page.orders())
                     .put("more", page.more());
@@ -127,13 +129,46 @@ record JsonReplies(Listings listings, boolean folds) {
                 .put("average_price", listed.averagePrice(cost, order.filled()));
     }
 
-    /** In the engine's whole units: the worth of a unit of asset 0 depends on the instrument that it is spent on. */
-    private static JsonMessage balances(JsonMessage json, List<OmsReply.Balance> balances) {
-        return json.put(
-                "balances",
-                balances,
-                balance -> json.put("asset", balance.asset())
-                        .put("available", Long.toString(balance.available()))
-                        .put("frozen", Long.toString(balance.frozen())));
+    private static JsonMessage instruments(OmsReply.Instruments page) {
+        IntFunction<Asset> assets = byId(page.assets());
+        JsonMessage json = new JsonMessage("instruments");
+        return json.put("instruments", page.listings(), listing -> {
+            Instrument one = listing.instrument();
+            json.put("id", one.id())
+                    .put("symbol", one.symbol())
+                    .put("tick", one.tick())
+                    .put("lot", one.lot())
+                    .put("state", listing.state())
+                    .put("retired", listing.terms().retired())
+                    .put("base", one.base())
+                    .put("quote", one.quote())
+                    .put("base_symbol", assets.apply(one.base()).symbol())
+                    .put("quote_symbol", assets.apply(one.quote()).symbol());
+        });
+    }
+
+    private static JsonMessage balances(JsonMessage json, List<OmsReply.Balance> balances, List<Asset> defined) {
+        IntFunction<Asset> assets = byId(defined);
+        return json.put("balances", balances, balance -> {
+            Asset asset = assets.apply(balance.asset());
+            asset(json, asset)
+                    .put("available", Long.toString(balance.available()))
+                    .put("available_amount", asset.amount(balance.available()))
+                    .put("frozen", Long.toString(balance.frozen()))
+                    .put("frozen_amount", asset.amount(balance.frozen()));
+        });
+    }
+
+    private static JsonMessage asset(JsonMessage json, Asset asset) {
+        return json.put("asset", asset.id())
+                .put("symbol", asset.symbol())
+                .put("decimals", asset.decimals())
+                .put("unit", asset.unit());
+    }
+
+    /** An asset that is neither named nor listed counts in ones. */
+    private static IntFunction<Asset> byId(List<Asset> assets) {
+        Map<Integer, Asset> byId = assets.stream().collect(Collectors.toMap(Asset::id, asset -> asset));
+        return id -> byId.getOrDefault(id, new Asset(id, "", "1"));
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Request;
@@ -87,6 +88,7 @@ final class JsonRequests {
     static OmsCall.Query query(String type, Fields fields, int account) {
         return switch (type) {
             case "get_instruments" -> new OmsCall.GetInstruments((int) fields.number("after", 0, Instrument.MAX_ID, 0));
+            case "get_assets" -> new OmsCall.GetAssets((int) fields.number("after", -1, Asset.MAX_ID, -1) + 1);
             case "get_balances" ->
                 new OmsCall.GetBalances(account, (int) fields.number("after", -1, Instrument.MAX_ID, -1), account);
             case "get_orders" -> new OmsCall.GetOpenOrders(account, fields.number("after", 0, Long.MAX_VALUE, 0));

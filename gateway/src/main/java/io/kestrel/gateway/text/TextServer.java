@@ -13,7 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -111,7 +110,6 @@ public final class TextServer {
         PortQuota.Place place = quota.enter(channel.remoteAddress().getHostString(), channel::close);
         channel.attr(PLACE).set(place);
         channel.closeFuture().addListener(closed -> place.leave());
-        channel.pipeline().addLast(new ReadGate());
         if (encryption != null) {
             channel.pipeline().addLast(encryption.newHandler(channel.alloc()));
         }
@@ -126,16 +124,6 @@ public final class TextServer {
             due.remove().serve();
         }
         return count > 0;
-    }
-
-    /** Codecs ask for more when a read gave no message, so pings could be read while their answers pile up. */
-    private static final class ReadGate extends ChannelOutboundHandlerAdapter {
-        @Override
-        public void read(ChannelHandlerContext context) {
-            if (context.channel().config().isAutoRead()) {
-                context.read();
-            }
-        }
     }
 
     /** Hands each accepted connection to the next server's loop. */
