@@ -44,8 +44,9 @@ An account that stays away keeps what it had, so those who come when the group i
 Rejects and status replies cannot wait for a confirmation as reports do, since the confirmation comes behind the messages
 that cause them. They are dropped from the store first. 0.1.0 dropped the oldest message, which could be a fill.
 
-One gap is left. A logon replays up to 256 reports whatever is unconfirmed, so a trader who never confirms and logs on
-again and again can grow to the old limit of 131,072 messages. Loading such a session is still charged to the pool.
+A logon replays the 256 reports that its predecessor may have sent ahead, whatever is unconfirmed, so a trader who never
+confirmed could grow by logging on again and again. A session that is full now says so in its checkpoint, and sends
+nothing ahead of it.
 
 ## Work in one turn
 

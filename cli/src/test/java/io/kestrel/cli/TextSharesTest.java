@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsChange;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +98,35 @@ class TextSharesTest extends SharedVenue {
             }
         } finally {
             venue.processes.ok("capacity --table note_bytes --rows 0");
+        }
+    }
+
+    @Test
+    void theLargestSubscriberIsRefusedFirst() throws Exception {
+        int instruments = 6_000;
+        venue.cluster
+                .venue()
+                .holderOf(1)
+                .change(new OmsChange.ListInstruments(IntStream.rangeClosed(1, instruments)
+                        .mapToObj(i -> new Instrument(1_000 + i, "S" + i, "1", "1", 1))
+                        .toList()));
+        List<JsonTrader> subscribers = new ArrayList<>();
+        try {
+            for (boolean refused = false; !refused; ) {
+                JsonTrader json = logOn(subscribers.size() + 1, 1, "");
+                subscribers.add(json);
+                for (int i = 1; i <= instruments; i++) {
+                    json.send("{'type':'subscribe','symbol':'S" + i + "'}");
+                }
+                for (int i = 0; i < instruments; i++) {
+                    refused |= json.expect("{}").path("detail").asText().contains("no room");
+                }
+            }
+            try (JsonTrader small = logOn(20, 1, "")) {
+                small.send("{'type':'subscribe','symbol':'I3'}").expect("{'type':'book_snapshot'}");
+            }
+        } finally {
+            subscribers.forEach(JsonTrader::close);
         }
     }
 

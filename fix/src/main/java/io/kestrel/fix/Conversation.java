@@ -24,12 +24,6 @@ import quickfix.field.TestReqID;
 
 /** A FIX session between the loading of its notebook and the end of its connection. */
 final class Conversation extends ApplicationAdapter {
-    /**
-     * The messages of this many reports may leave before they are saved. A successor turns as many into messages again
-     * before it answers the logon, which gives them the same sequence numbers.
-     */
-    static final int REPORTS_AHEAD = 256;
-
     private static final String PROBE = "confirm-";
     private static final long PROBE_NS = 1_000_000_000;
     private static final int PROBE_MESSAGES = 2_048;
@@ -111,7 +105,7 @@ final class Conversation extends ApplicationAdapter {
 
     void onReport(Report report, long streamId) {
         Message message = executions.apply(report);
-        if (report.number <= store.savedReport() + REPORTS_AHEAD) {
+        if (report.number <= store.lastReportAhead()) {
             outbox.sendAhead(() -> send(message));
         } else {
             send(message);

@@ -133,9 +133,9 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         }
         loaded.start(engine, server.loop().nanoTime());
         conversation = loaded;
-        replayThrough = Math.min(loggedOn.lastReport(), loaded.store.savedReport() + Conversation.REPORTS_AHEAD);
+        replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
         session().sendReportsAfter(loaded.store.reports());
-        if (!isClosed() && loaded.store.savedReport() >= replayThrough) {
+        if (!open && !isClosed() && loaded.store.reports().lastReport() >= replayThrough) {
             answerLogon();
         }
     }
@@ -267,7 +267,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
             if (!open) {
                 // The replay cannot finish, so every sequence number that it might have used is passed over.
                 SessionStore store = conversation().store;
-                store.setNextSenderMsgSeqNum(store.getNextSenderMsgSeqNum() + Conversation.REPORTS_AHEAD);
+                store.setNextSenderMsgSeqNum(store.getNextSenderMsgSeqNum() + SessionStore.REPORTS_AHEAD);
                 answerLogon();
             }
         }

@@ -6,6 +6,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Note;
+import io.kestrel.protocol.Since;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -27,6 +28,12 @@ import quickfix.field.MsgType;
  * trader has not confirmed outlive the reset as leftovers, to be sent again.
  */
 final class SessionStore implements MessageStore {
+    /**
+     * The messages of this many reports may leave before they are saved. A successor turns as many into messages again
+     * before it answers the logon, which gives them the same sequence numbers.
+     */
+    static final int REPORTS_AHEAD = 256;
+
     /** Reports wait while this many messages are unconfirmed, however much room there is. */
     private static final int MAX_UNCONFIRMED = 65_536;
     /** For a trader who loses its own last messages. */
@@ -35,6 +42,7 @@ final class SessionStore implements MessageStore {
     private static final int FORMAT = 1;
     private static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
 
+    /** If it is {@code full}, nothing is sent ahead of it, so that logons cannot add to what is unconfirmed. */
     private record Checkpoint(
             int format,
             long indexBase,
@@ -42,7 +50,12 @@ final class SessionStore implements MessageStore {
             int nextReceived,
             long confirmedIndex,
             ReportCursor reports,
-            long localExecutions) {}
+            long localExecutions,
+            @Since(2) boolean full) {
+        long lastReportAhead() {
+            return reports.lastReport() + (full ? 0 : REPORTS_AHEAD);
+        }
+    }
 
     /** Takes a range of sequence numbers that the trader has asked for. */
     interface Resender {
@@ -65,7 +78,7 @@ final class SessionStore implements MessageStore {
     private int nextReceived = 1;
     private long confirmedIndex;
     private ReportCursor reports;
-    private long savedReport;
+    private long lastReportAhead;
     private long localExecutions;
 
     /** {@code fresh} is where reports start for an account that has never used FIX. */
@@ -74,6 +87,7 @@ final class SessionStore implements MessageStore {
         this.room = room;
         this.resender = resender;
         this.reports = fresh;
+        this.lastReportAhead = fresh.lastReport() + REPORTS_AHEAD;
         notebook.take(Notebook.Kind.CHECKPOINT, (number, bytes) -> restore(CODEC.decode(bytes)));
         confirmed = new Archive(
                 notebook,
@@ -90,7 +104,6 @@ final class SessionStore implements MessageStore {
         });
         // A restore takes this counter back, while report numbers leap.
         localExecutions = Math.max(localExecutions, fresh.lastReport());
-        savedReport = reports.lastReport();
     }
 
     static String textOf(DirectBuffer message) {
@@ -106,9 +119,9 @@ final class SessionStore implements MessageStore {
         reports = cursor;
     }
 
-    /** A successor would start after this report, or a later one. */
-    long savedReport() {
-        return savedReport;
+    /** A successor would replay the reports through this one, or have their messages. */
+    long lastReportAhead() {
+        return lastReportAhead;
     }
 
     /** Numbers the execution reports that no numbered report has caused. */
@@ -117,11 +130,20 @@ final class SessionStore implements MessageStore {
     }
 
     void save(Runnable then) {
-        Checkpoint now =
-                new Checkpoint(FORMAT, indexBase, nextSent, nextReceived, confirmedIndex, reports, localExecutions);
+        Checkpoint now = new Checkpoint(
+                FORMAT,
+                indexBase,
+                nextSent,
+                nextReceived,
+                confirmedIndex,
+                reports,
+                localExecutions,
+                !hasRoomForReports());
+        // A successor may find this checkpoint before it is known to be saved.
+        lastReportAhead = Math.min(lastReportAhead, now.lastReportAhead());
         notebook.put(Notebook.Kind.CHECKPOINT, 0, CODEC.encode(now));
         notebook.save(() -> {
-            savedReport = now.reports.lastReport();
+            lastReportAhead = now.lastReportAhead();
             then.run();
         });
     }
@@ -288,6 +310,7 @@ final class SessionStore implements MessageStore {
         confirmedIndex = saved.confirmedIndex;
         reports = saved.reports;
         localExecutions = saved.localExecutions;
+        lastReportAhead = saved.lastReportAhead();
     }
 
     private void keep(long index, DirectBuffer message) {

@@ -46,6 +46,24 @@ class SessionStoreTest {
         assertThat(keeper.storedBytes()).isLessThan(64 << 10);
     }
 
+    @Test
+    void aFullSessionSendsNothingAheadSoALogonReplaysNothing() {
+        keeper.freeBytes = 0;
+        store.save(() -> {});
+        assertThat(open().lastReportAhead()).isEqualTo(SessionStore.REPORTS_AHEAD);
+        while (store.hasRoomForReports()) {
+            send();
+        }
+        store.save(() -> {});
+        assertThat(store.lastReportAhead()).isZero();
+        assertThat(open().lastReportAhead()).isZero();
+
+        store.confirm(store.lastIndex());
+        assertThat(store.lastReportAhead()).isZero();
+        store.save(() -> {});
+        assertThat(store.lastReportAhead()).isEqualTo(SessionStore.REPORTS_AHEAD);
+    }
+
     private SessionStore open() {
         return new SessionStore(keeper.load(), keeper.room, new ReportCursor(0, 0), (first, last) -> {});
     }
