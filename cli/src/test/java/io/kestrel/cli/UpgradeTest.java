@@ -164,7 +164,7 @@ class UpgradeTest {
             fix.send("G", "11=lower 41=moved 55=LTC-USD 54=2 40=2 44=101.00 38=2");
             fix.readThrough("11=lower 150=5 14=1 151=1");
             fix.send("F", "11=gone 41=lower 55=LTC-USD 54=2");
-            fix.readThrough("11=gone 150=4 14=1 151=0");
+            fix.readThrough("11=gone 150=4 37=2 14=1 151=0");
         }
     }
 
