@@ -49,8 +49,9 @@ public final class Drain {
                         .allMatch(matching -> learn(
                                 status, "matching-" + matching, ordersTo(matching), List.of(Streams.results(matching))))
                 && IntStream.rangeClosed(1, omsGroups)
-                        .allMatch(oms -> learn(status, "oms-" + oms, results(), List.of(Streams.trades(oms))))
-                && published().stream().allMatch(stream -> isPublished(status, stream));
+                        .allMatch(oms -> learn(
+                                status, "oms-" + oms, results(), List.of(Streams.trades(oms), Streams.changes(oms))))
+                && cluster.config().publishedStreams().stream().allMatch(stream -> isPublished(status, stream));
     }
 
     /** The results and trades streams. */

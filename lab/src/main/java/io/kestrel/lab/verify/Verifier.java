@@ -11,6 +11,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.Market;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsReply;
@@ -57,6 +58,12 @@ public final class Verifier {
                                 .map(OmsReply.Listing::instrument)
                                 .toList())
                         .toList()));
+        List<Market> markets = groups.stream().map(Market::of).toList();
+        for (Market market : markets) {
+            markets.get(0).contradiction(market).ifPresent(cause -> {
+                throw new BrokenPromiseException(cause + "; run kestrel setup");
+            });
+        }
         verifier.checkFunds();
         ClusterStatus status = cluster.status();
         status.nodes().stream()
