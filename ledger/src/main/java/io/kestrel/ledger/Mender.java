@@ -60,12 +60,15 @@ final class Mender {
         try {
             if (id == 0) {
                 startNs = System.nanoTime();
-                endId = tables.in(stream, PostedStream::cursor).id();
                 found.clear();
+                endId = tables.in(stream, PostedStream::cursor).id();
             }
             mended = checkNext();
         } catch (SQLException | MalformedException e) {
-            found.add("its rows could not be checked or mended: " + Database.explain(e));
+            // A database that gives no cursor is the poster's to report, and is not known to be damaged.
+            if (endId > 0) {
+                found.add("its rows could not be checked or mended: " + Database.explain(e));
+            }
             id = endId;
         }
         long nowNs = System.nanoTime();
@@ -77,6 +80,7 @@ final class Mender {
         dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() ? REST_FACTOR * (nowNs - startNs) : 0);
         hurried = false;
         id = 0;
+        endId = 0;
         return false;
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.ledger;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
@@ -18,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one stream into the database, in blocking steps: from the bus, or from other ledgers where the bus has trimmed
+ * Moves one stream into the database, in blocking steps: from the bus, or from other ledgers where the bus no longer has
  * it. The database's cursor is the only truth. It is read at every step, since a failover may take it back unasked.
  */
 final class Poster implements AutoCloseable {
@@ -52,6 +51,9 @@ final class Poster implements AutoCloseable {
     /** The bus's trim point, when it was last found to be beyond the cursor. */
     private Position trimmed = Position.START;
 
+    /** Up to here, messages come from other ledgers. */
+    private long copyThroughId;
+
     private String incident = "";
 
     Poster(Tables tables, Bus bus, RecordSource peers, String stream) {
@@ -70,7 +72,7 @@ final class Poster implements AutoCloseable {
             } else {
                 postFromBus();
             }
-            String trouble = isRebuilding() ? "copying IDs up to " + trimmed.id() + " from other ledgers" : "";
+            String trouble = isRebuilding() ? "copying IDs up to " + copyThroughId + " from other ledgers" : "";
             return new Progress(cursor, true, tables.server(), trouble, incident);
         } catch (SQLException | KestrelException | MalformedException e) {
             closeReader();
@@ -86,7 +88,7 @@ final class Poster implements AutoCloseable {
     }
 
     private boolean isRebuilding() {
-        return cursor.id() < trimmed.id();
+        return cursor.id() < copyThroughId;
     }
 
     private void readCursor() throws SQLException {
@@ -107,17 +109,27 @@ final class Poster implements AutoCloseable {
         batch.clear();
         try {
             gather(reader);
-        } catch (RangeUnavailableException e) {
+        } catch (KestrelException e) {
             closeReader();
-            trimmed = bus.call(new BusCall.Describe(stream), BUS_TIMEOUT).trimmed();
-            if (!isRebuilding()) {
-                throw e;
-            }
-            if (incident.isEmpty()) {
-                incident = "the database ended at ID " + cursor.id() + ", before the bus's trim point";
-            }
+            turnToPeers(e);
         }
         postBatch();
+    }
+
+    /** Apart from a trim, a repair or a restore may have left a gap in the middle of a Kafka topic. */
+    private void turnToPeers(KestrelException refusal) {
+        try {
+            trimmed = bus.call(new BusCall.Describe(stream), BUS_TIMEOUT).trimmed();
+            copyThroughId = cursor.id() < trimmed.id() ? trimmed.id() : peers.lastId(stream);
+        } catch (KestrelException e) {
+            refusal.addSuppressed(e);
+        }
+        if (!isRebuilding()) {
+            throw refusal;
+        }
+        if (incident.isEmpty() && cursor.id() < trimmed.id()) {
+            incident = "the database ended at ID " + cursor.id() + ", before the bus's trim point";
+        }
     }
 
     private void gather(StreamReader from) {
@@ -149,18 +161,24 @@ final class Poster implements AutoCloseable {
                 throw fault.get();
             }
             batch.add(held.block());
-        } while (chain.lastId() < trimmed.id() && System.nanoTime() - endNs < 0);
+        } while (chain.lastId() < copyThroughId && System.nanoTime() - endNs < 0);
         postBatch();
     }
 
     /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
     private void passOver(Piece piece) throws SQLException {
+        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, Gap.Cause.LOST);
+        boolean trimmedAway = cursor.id() < trimmed.id();
+        if (!trimmedAway && theirs.cause() != Gap.Cause.RESTORE) {
+            copyThroughId = 0;
+            throw new KestrelException("neither the bus nor another ledger supplies ID " + (cursor.id() + 1));
+        }
         if (piece instanceof Piece.End end && !end.unanswered().isEmpty()) {
             throw new KestrelException(
                     "waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + end.unanswered());
         }
-        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, Gap.Cause.LOST);
-        Gap gap = new Gap(cursor, theirs.to().id() < trimmed.id() ? theirs.to() : trimmed, theirs.cause());
+        Gap gap =
+                new Gap(cursor, trimmedAway && trimmed.id() < theirs.to().id() ? trimmed : theirs.to(), theirs.cause());
         if (tables.in(stream, posted -> posted.skip(gap))) {
             cursor = gap.to();
         }

@@ -2,6 +2,7 @@ package io.kestrel.ledger;
 
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
@@ -24,6 +25,7 @@ final class GeneratedBus implements Bus {
     private final long lastId;
     private final long pauseNs;
     private Position trimmed = Position.START;
+    private long holeEndId;
 
     GeneratedBus(long lastId, long pauseNs) {
         this.lastId = lastId;
@@ -32,6 +34,12 @@ final class GeneratedBus implements Bus {
 
     GeneratedBus trimmedThrough(long id) {
         trimmed = positionOf(id);
+        return this;
+    }
+
+    /** As a repaired Kafka topic: it has its start, but cannot be read from anywhere before this ID. */
+    GeneratedBus withHoleBefore(long id) {
+        holeEndId = id;
         return this;
     }
 
@@ -77,6 +85,9 @@ final class GeneratedBus implements Bus {
             public @Nullable Block poll(Duration wait) {
                 if (position.id() < trimmed.id()) {
                     throw new RangeUnavailableException(stream, NodeMessage.Absence.TRIMMED, trimmed.id(), lastId);
+                }
+                if (position.id() < holeEndId) {
+                    throw new KestrelException("the topic lacks IDs");
                 }
                 int count = stream.startsWith("changes")
                         ? 0

@@ -42,6 +42,17 @@ abstract class MendingContract extends PostingContract {
     }
 
     @Test
+    void aHoleInTheMiddleOfTheBusIsCopiedToo() throws SQLException {
+        var bus = new GeneratedBus(300, 0).withHoleBefore(100);
+        try (Poster alone = new Poster(tables(), bus, AWAY, TRADES);
+                Poster helped = new Poster(tables(), bus, peerWith(200), TRADES)) {
+            assertThat(alone.step().trouble()).isEqualTo("the topic lacks IDs");
+            stepUntil(helped, 300);
+        }
+        assertThat(audit()).isEqualTo(whole(300));
+    }
+
+    @Test
     void aLedgerWaitsForOneThatMayHaveTheRecord() throws SQLException {
         var bus = new GeneratedBus(200, 0).trimmedThrough(100);
         try (Poster poster = new Poster(tables(), bus, new Copies(List.of(peerWith(0), AWAY)), TRADES)) {

@@ -99,6 +99,7 @@ class PostgresTest extends MendingContract {
             IoUtil.delete(home.toFile(), false);
             Files.move(lagging, home);
             assertThat(poster.step().held()).isFalse();
+            assertThat(mend(tables(), NOBODY)).isEmpty();
             control("start");
 
             assertThat(stepUntil(poster, 31)).contains("the database went back from ID 31 to 0");
