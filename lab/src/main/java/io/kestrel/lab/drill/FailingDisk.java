@@ -63,10 +63,11 @@ final class FailingDisk implements Drill {
             return log.find("is short of room").isPresent()
                     || !rig.cluster.process(node).isRunning();
         });
-        rig.evidence.add("status says that %s", rig.cluster.status().node(node).summary());
         var unused = CompletableFuture.runAsync(
                 () -> rig.cluster.node(node).control(NodeMessage.TakeSnapshot::new, Lookout.PATIENCE));
         awaitStop(rig, log);
+        String summary = rig.cluster.status().node(node).summary();
+        rig.evidence.require(summary.contains("its disk is full"), "status says that %s", summary);
         volume.makeRoom();
     }
 
