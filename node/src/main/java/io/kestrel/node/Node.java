@@ -14,6 +14,7 @@ import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.replication.Candidacy;
 import io.kestrel.replication.Replica;
 import io.kestrel.replication.Settings;
 import io.kestrel.stream.Buffers;
@@ -94,9 +95,9 @@ public final class Node {
         return this;
     }
 
-    /** See {@link Replica#retire}. */
+    /** See {@link Candidacy#retire}. */
     public boolean retire() {
-        return replica.retire();
+        return replica.candidacy().retire();
     }
 
     public NodeStatus status() {
@@ -160,7 +161,7 @@ public final class Node {
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
         memory.poll(nowNs);
-        replica.setDiskPressure(pressures.ofOwnDisk());
+        replica.candidacy().setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
             valve.poll(nowNs);
             requests.poll(nowNs);

@@ -66,14 +66,7 @@ final class Follower implements Role {
                     new PeerMessage.Ack(
                             store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
             if (ackDue) {
-                Applier applier = replica.applier;
-                replica.peers.reply(
-                        link,
-                        new PeerMessage.Fitness(
-                                applier.appliedIndex(),
-                                applier.backlogNs(),
-                                store.usualSyncNs(),
-                                replica.ownDiskPressure()));
+                replica.peers.reply(link, replica.candidacy.fitness());
             }
             ackDue = false;
         }
@@ -88,7 +81,7 @@ final class Follower implements Role {
         }
         if (nowNs - campaignNs >= 0) {
             replica.installer.abandon();
-            if (replica.canCampaign(nowNs)) {
+            if (replica.candidacy.canStand(nowNs)) {
                 replica.campaign(false);
             }
         }
@@ -197,7 +190,7 @@ final class Follower implements Role {
         }
         // A leader that wakes from a pause may answer a few questions before its heartbeat arrives, but no more.
         if (sideAnswers > 5 && via.equals(link)) {
-            replica.lostPackets++;
+            replica.candidacy.onPacketLost();
         }
         link = via;
         round = Math.max(round, leaderRound);
@@ -218,6 +211,7 @@ final class Follower implements Role {
         int turn = Math.floorMod(
                 members.placeOf(replica.name()) - members.placeOf(leader) - 1,
                 members.current().size());
-        return (turn + (store.isAdmitted() ? 0 : 10)) * replica.settings.heartbeatNs() + replica.reluctanceNs();
+        return (turn + (store.isAdmitted() ? 0 : 10)) * replica.settings.heartbeatNs()
+                + replica.candidacy.reluctanceNs();
     }
 }

@@ -88,7 +88,7 @@ final class Inbox {
         } else if (message instanceof PeerMessage.TakeOver takeOver) {
             if (takeOver.term() == replica.term()
                     && replica.role() instanceof Follower
-                    && replica.canCampaign(replica.platform.nanoTime())) {
+                    && replica.candidacy.canStand(replica.platform.nanoTime())) {
                 replica.campaign(true);
             }
         } else if (message instanceof PeerMessage.OfferSnapshot offer) {

@@ -15,8 +15,6 @@ import org.agrona.DirectBuffer;
 
 /** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
 final class Leader implements Role {
-    private static final long FRESH_REACH_NS = 200_000_000;
-
     private record Confirmation(long round, long index, Runnable action) {}
 
     final Succession succession;
@@ -188,19 +186,6 @@ final class Leader implements Role {
             follower.reach = reach;
             follower.reachNs = replica.platform.nanoTime();
         }
-    }
-
-    /** What each follower that could take over now has just said of its reach. */
-    Map<String, PeerMessage.Reach> reachOfHeirs() {
-        Map<String, PeerMessage.Reach> heirs = new LinkedHashMap<>();
-        for (Progress follower : followers.values()) {
-            if (follower.reach != null
-                    && replica.platform.nanoTime() - follower.reachNs < FRESH_REACH_NS
-                    && succession.isReady(follower)) {
-                heirs.put(follower.name, follower.reach);
-            }
-        }
-        return heirs;
     }
 
     void onMismatch(String from, PeerMessage.Mismatch mismatch) {

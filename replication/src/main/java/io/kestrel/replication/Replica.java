@@ -9,7 +9,6 @@ import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.metrics.Readings;
 import java.io.IOException;
 import java.util.List;
@@ -24,8 +23,6 @@ public final class Replica {
     /** The largest body of a command, which leaves room in a frame for the headers around it. */
     public static final int MAX_BODY_BYTES = Link.MAX_FRAME_BYTES / 2;
 
-    private static final long RETIRE_NS = 2_000_000_000;
-
     final Platform platform;
     final Settings settings;
     final long incarnation;
@@ -39,10 +36,7 @@ public final class Replica {
     final Applier applier;
     final Compactor compactor;
     final Inbox inbox;
-    final Backoff givingWay = new Backoff();
-
-    /** How often a leader's link has been held up while this node's own was not. */
-    long lostPackets;
+    final Candidacy candidacy = new Candidacy(this);
 
     private final ReplicaMetrics metrics = new ReplicaMetrics();
 
@@ -51,10 +45,7 @@ public final class Replica {
     private int leaderlessTerms;
     private boolean forced;
     private boolean stopping;
-    private boolean retiring;
-    private long retiredNs;
     private long answersFromIndex;
-    private Pressure diskPressure = Pressure.NONE;
     private String waitingFor = "a leader";
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
@@ -81,7 +72,7 @@ public final class Replica {
         compactor = new Compactor(this);
         inbox = new Inbox(this);
         lastCycleNs = platform.nanoTime();
-        role = new Follower(this, electionWaitNs() + reluctanceNs());
+        role = new Follower(this, electionWaitNs() + candidacy.reluctanceNs());
     }
 
     /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */
@@ -207,44 +198,8 @@ public final class Replica {
         return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < answersFromIndex;
     }
 
-    /** Says how near this node's disk is to being full. A leader gives way to a follower that has more room. */
-    public void setDiskPressure(Pressure pressure) {
-        diskPressure = pressure;
-    }
-
-    /** What the group's disks allow, as far as this node knows. One member that is short of room limits nothing. */
-    public Pressure diskPressure() {
-        return role instanceof Leader leader ? leader.succession.diskPressure() : ownDiskPressure();
-    }
-
-    /** A count that rises while packets from this node's leader are being lost. */
-    public long lostPackets() {
-        return lostPackets;
-    }
-
-    /** Tells the leader, if this node hears one. It goes by this node's own link, and so is a second sign of life. */
-    public void report(PeerMessage.Reach reach) {
-        if (role instanceof Follower follower && hasLeader()) {
-            peers.tell(follower.leader(), reach);
-        }
-    }
-
-    /** By name, the reach of each follower that could take over now. Only while {@link #isLeading}. */
-    public Map<String, PeerMessage.Reach> reachOfHeirs() {
-        return ((Leader) role).reachOfHeirs();
-    }
-
-    /**
-     * Gives up the lead for good, or tries to for two seconds. Call it until it returns true: then the process may end.
-     */
-    public boolean retire() {
-        if (!retiring) {
-            retiring = true;
-            retiredNs = platform.nanoTime() + (role instanceof Leader ? RETIRE_NS : 0);
-        }
-        // A former leader stays until there is another, who may need its vote.
-        return platform.nanoTime() - retiredNs >= 0
-                || (role instanceof Leader leader ? !leader.succession.seekHeir() : hasLeader());
+    public Candidacy candidacy() {
+        return candidacy;
     }
 
     /** Whether the log is keeping up, so that new input is welcome. */
@@ -366,22 +321,8 @@ public final class Replica {
         return waitNs + platform.random().nextLong(waitNs / 2);
     }
 
-    /** How much later than others this node stands, because it could not serve at once. It changes no vote. */
-    long reluctanceNs() {
-        long timeoutNs = settings.electionTimeoutNs();
-        return Math.min(applier.backlogNs() / 2, 2 * timeoutNs) + (diskPressure == Pressure.NONE ? 0 : timeoutNs);
-    }
-
-    Pressure ownDiskPressure() {
-        return isLogFull() ? Pressure.FULL : diskPressure;
-    }
-
     void answerFrom(long index) {
         answersFromIndex = index;
-    }
-
-    boolean canCampaign(long nowNs) {
-        return !retiring && !installer.isBusy() && !isDiskStuck(nowNs) && membership.placeOf(name()) >= 0;
     }
 
     boolean isDiskStuck(long nowNs) {

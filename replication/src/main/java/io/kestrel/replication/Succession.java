@@ -3,6 +3,8 @@ package io.kestrel.replication;
 import io.kestrel.protocol.Pressure;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,8 @@ final class Succession {
     private static final long CATCH_UP_NS = 10_000_000_000L;
 
     private static final int MOST_UNSYNCED_BYTES = 8 << 20;
+
+    private static final long FRESH_REACH_NS = 200_000_000;
 
     private final Replica replica;
     private final Collection<Progress> followers;
@@ -80,14 +84,26 @@ final class Succession {
                 && replica.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
     }
 
+    /** What each follower that could take over now has just said of its reach. */
+    Map<String, PeerMessage.Reach> reachOfHeirs() {
+        long nowNs = replica.platform.nanoTime();
+        Map<String, PeerMessage.Reach> heirs = new LinkedHashMap<>();
+        for (Progress follower : followers) {
+            if (follower.reach != null && nowNs - follower.reachNs < FRESH_REACH_NS && isReady(follower)) {
+                heirs.put(follower.name, follower.reach);
+            }
+        }
+        return heirs;
+    }
+
     /** Whether it could take over now, and would be no worse off than this node. */
-    boolean isReady(Progress follower) {
+    private boolean isReady(Progress follower) {
         return isEligible(follower) && backlogNs(follower) < replica.applier.backlogNs() + timeoutNs / 2;
     }
 
     /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */
     Pressure diskPressure() {
-        Pressure own = replica.ownDiskPressure();
+        Pressure own = replica.candidacy.ownDiskPressure();
         for (Pressure level : Pressure.values()) {
             int members = own.compareTo(level) <= 0 ? 1 : 0;
             boolean led = members > 0;
@@ -106,10 +122,10 @@ final class Succession {
 
     private void giveWay(long nowNs) {
         // Until this term has a commit, too few members may be admitted to elect anyone else.
-        if (replica.applier.commitIndex() < firstIndex || !replica.givingWay.allows(nowNs)) {
+        if (replica.applier.commitIndex() < firstIndex || !replica.candidacy.givingWay.allows(nowNs)) {
             return;
         }
-        Pressure disk = replica.ownDiskPressure();
+        Pressure disk = replica.candidacy.ownDiskPressure();
         long syncNs = replica.store.usualSyncNs();
         if (replica.applier.appliedIndex() < firstIndex) {
             giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
@@ -125,7 +141,7 @@ final class Succession {
     private void giveWayTo(Predicate<Progress> better, String reason) {
         best(better).ifPresent(follower -> {
             replica.platform.log("handing over to " + follower.name + ", because " + reason);
-            replica.givingWay.onUsed(replica.platform.nanoTime());
+            replica.candidacy.givingWay.onUsed(replica.platform.nanoTime());
             appoint(follower);
         });
     }
@@ -150,7 +166,7 @@ final class Succession {
         return isHealthy(follower)
                 && replica.peers.link(follower.name) != null
                 && follower.fitness.appliedIndex() >= 0
-                && follower.fitness.disk().compareTo(replica.ownDiskPressure()) <= 0;
+                && follower.fitness.disk().compareTo(replica.candidacy.ownDiskPressure()) <= 0;
     }
 
     /** What it holds and has not applied, by its own measure, and then what it has yet to receive. */
