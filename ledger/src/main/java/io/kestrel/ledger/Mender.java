@@ -25,7 +25,8 @@ final class Mender {
     private long startNs;
     private String incident = "";
     private long dueNs = System.nanoTime();
-    private volatile boolean hurried;
+    private volatile boolean wanted;
+    private boolean hurried;
     private volatile String unmended = "";
 
     Mender(Tables tables, RecordSource peers, String stream) {
@@ -46,20 +47,22 @@ final class Mender {
         return taken;
     }
 
-    /** Has the next pass start at once and run without pauses, because a reader has met damage. From any thread. */
+    /** Has a whole pass run soon and without pauses, because a reader has met damage. From any thread. */
     void hurry() {
-        hurried = true;
+        wanted = true;
     }
 
     /** Does one piece, if one is due. Returns whether the next is due at once. */
     boolean step() {
-        if (!hurried && System.nanoTime() - dueNs < 0) {
+        if (!hurried && !wanted && System.nanoTime() - dueNs < 0) {
             return false;
         }
         boolean mended = false;
         try {
             if (id == 0) {
                 startNs = System.nanoTime();
+                hurried = wanted;
+                wanted = false;
                 found.clear();
                 endId = tables.in(stream, PostedStream::cursor).id();
             }
@@ -74,7 +77,7 @@ final class Mender {
         long nowNs = System.nanoTime();
         if (id < endId) {
             dueNs = mended ? nowNs : nowNs + STEP_NS;
-            return mended || hurried;
+            return mended || hurried || wanted;
         }
         unmended = found.stream().limit(3).collect(Collectors.joining(", ")) + (found.size() > 3 ? ", and more" : "");
         dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() ? REST_FACTOR * (nowNs - startNs) : 0);
