@@ -25,8 +25,7 @@ Each account keeps a 64-bit hash and the answer of its latest 64 requests: 1 KiB
 that covered everything in flight would need thousands of entries for the busiest accounts. It need not: a login gives the
 last number used, and every answer is also a numbered report. Only this size was built.
 
-Transfers have one key for a whole call of up to 10,000 movements, so a million deposits cost 100 keys and none ever has
-to be forgotten.
+Transfers have one key for a whole call of up to 10,000 movements, so a million deposits cost 100 keys.
 
 ## Speed
 
@@ -95,6 +94,11 @@ line would save about half a line a request; it was not built.
 These are after 6 million requests, and grow by a few bytes as numbers do. None was cut: all are varints already, and
 deltas between messages would stop a reader from starting at any ID or picking one account's reports. A batch allocates
 about 90 bytes for its receipt, and a request nothing.
+
+Times and trade IDs cost what the same rule implies: each message has its whole time, six bytes. With them a steady request
+gives 10.6 bytes of results, 30.9 of reports and 1.2 of trades, and a batch allocates about 420 (`oms/bench steady 0 1 300`).
+So the same `report_retention_bytes` lasts two thirds as long. `accepted` takes its time from the receipt and not from the
+entry that applies it, which would have dated an order after its own fills.
 
 ## Long entries
 
