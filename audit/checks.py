@@ -1,14 +1,19 @@
 """Checks a record against each promise. A check returns its evidence, or raises Breach. No evidence is a breach too."""
 
+import csv
 from bisect import bisect_left
 from collections import Counter
+from fractions import Fraction
 from functools import cached_property
 from itertools import accumulate, zip_longest
 
 from layout import matching_group
+from inputs import matching_inputs
 from matcher import Matcher
 from record import Answer, Execution, Misnumbered
-from trader import INSTRUMENTS, RESEND_WINDOW, UNAFFORDABLE
+from trader import RESEND_WINDOW, UNAFFORDABLE
+from venue import EVERY, LISTINGS, UNLISTED
+from wire import signed
 
 RESUME_S = 5
 TRIM_S = 15
@@ -35,13 +40,25 @@ def numbered(reports, kind=object):
     return [report for report in reports if report.number and isinstance(report.body, kind)]
 
 
-def in_fix(order, body):
-    """What a FixReport must say of a report, from its kind on."""
+def in_fix(requests, report):
+    """What a FixReport must say of a report, from its kind to its stamp. None if FIX has no ExecutionReport for it."""
+    body, order = report.body, requests[report.body.request - 1]
+    if order.action != "new":
+        return None
     if isinstance(body, Answer):
         accepted = body.outcome == "accepted"
-        return "accepted" if accepted else "refused", order.number, 0, 0, order.quantity * accepted, 0
-    fill = (body.lots, order.price + (-body.beat if order.buy else body.beat)) if body.kind == "fill" else (0, 0)
-    return body.kind, order.number, *fill, body.open, body.filled
+        return "accepted" if accepted else "refused", order.number, 0, 0, order.quantity * accepted, 0, report.stamp
+    fill = (body.lots, fill_price(body)) if body.kind == "fill" else (0, 0)
+    return body.kind, order.number, *fill, body.open, body.filled, report.stamp
+
+
+def fill_price(execution):
+    return execution.price + (-execution.beat if execution.buy else execution.beat)
+
+
+def in_binary(body):
+    """The binary protocol has 64 bits for an improvement."""
+    return body._replace(improvement=signed(body.improvement)) if isinstance(body, Execution) else body
 
 
 class Checks:
@@ -60,8 +77,23 @@ class Checks:
                       for (account, number), report in self.answers.items() if report.body.outcome == "accepted")
 
     @cached_property
+    def inputs(self):
+        return matching_inputs(self.record, self.accepted)
+
+    @cached_property
+    def streams(self):
+        """Each stream's rows: the matcher's, and for changes those that `tail` printed."""
+        return {**{stream: [row for _, row in tail] for stream, tail in self.record.tails.items()}, **self.matcher.rows}
+
+    @cached_property
+    def changes(self):
+        """By stream: id, prev_id, time_ms, after_trade_id, number, kind, account, asset, units, text."""
+        return {stream: list(csv.reader(row for _, row in self.record.tails[stream]))
+                for stream in self.record.layout.names("changes")}
+
+    @cached_property
     def matcher(self):
-        matcher = self._replay(self.accepted)
+        matcher = self._replay(self.inputs, self.record.deposits())
         for stream in self.record.layout.names("trades"):
             matcher.publish_trades(stream, [matching_group(row) for _, row in self.record.tails[stream]])
         return matcher
@@ -89,8 +121,10 @@ class Checks:
 
     def results_reach_the_bus(self):
         """1  Every accepted order's results reach the bus"""
-        for stream, expected in self.matcher.rows.items():
+        for stream, expected in self.streams.items():
             copies = {"Kafka": self.record.kafka[stream]} if self.record.kafka else {}
+            if self.record.kafka and stream in self.changes:  # Of these records, the audit decodes only the start.
+                expected = [",".join(row[:5]) for row in self.changes[stream]]
             for read in (read for point in self.record.checkpoints for read in point.reads):
                 if read.stream == stream and read.node.startswith("bus-"):
                     copies.setdefault(read.node, []).extend(read.rows)
@@ -104,14 +138,17 @@ class Checks:
     def one_content_an_id(self):
         """2  IDs are consecutive, with one content each on every node and at every time"""
         require(not self.record.tail_exits, "tail did not follow the failovers", *self.record.tail_exits)
-        for stream, expected in self.matcher.rows.items():
+        for stream, expected in self.streams.items():
             require_same(f"tail of {stream}", [row for _, row in self.record.tails[stream]], expected)
+        for stream, rows in self.changes.items():
+            require_same(f"IDs of {stream}", [row[:2] for row in rows],
+                         [[str(place + 1), str(place)] for place in range(len(rows))])
         for read in (read for point in self.record.checkpoints for read in point.reads):
             require(read.code == 0, "a caught-up node did not serve an untrimmed range", read)
         served = [read for read in self.all_reads if read.code == 0]
         for read in served:
             require_same(f"{read.stream} on {read.node} from {read.first}", read.rows,
-                         self.matcher.rows[read.stream][read.first - 1:read.last])
+                         self.streams[read.stream][read.first - 1:read.last])
         return (f"{len(self.record.tails)} tails, and {sum(len(read.rows) for read in served):,} rows "
                 f"in {len(served)} reads of {len({read.node for read in served})} nodes")
 
@@ -214,14 +251,15 @@ class Checks:
                 answer = self.answers[account, request.number].body
                 require(answer.outcome in self._outcomes(request), "a wrong answer", request, answer)
                 group = self.record.layout.group_of(request.instrument) if answer.outcome == "accepted" else 0
-                require(answer.group == group, "an answer names the wrong matching group", request, answer)
-            order = [(self.record.layout.group_of(request.instrument), request.number)
+                groups = range(self.record.layout.groups + 1) if request.instrument == EVERY else [group]
+                require(answer.group in groups, "an answer names the wrong matching group", request, answer)
+            order = [(self.answers[account, request.number].body.group, request.number)
                      for _, request in self.accepted if request.account == account]
             require_same(f"order of matching for account {account}", sorted(order, key=lambda entry: entry[0]),
                          sorted(order))
             for _, _, last_request, answered in trading.logons:
                 require(last_request >= answered, f"a logon of account {account} forgot request {answered}")
-        places = {(self.record.layout.group_of(request.instrument), sequence) for sequence, request in self.accepted}
+        places = {(self.answers[request[:2]].body.group, sequence) for sequence, request in self.accepted}
         require(len(places) == len(self.accepted), "a sequence was given twice")
         return f"{len(self.answers):,} requests, {len(self.answers) - len(self.accepted):,} of them refused"
 
@@ -232,7 +270,7 @@ class Checks:
             last = len(trading.requests)
             require_same(f"closing resends of account {account}", sorted(reply.body for reply in trading.last_resends),
                          [self.answers[account, number].body for number in range(last - RESEND_WINDOW + 1, last + 1)])
-            for _, _, _, body in (report for report in trading.reports + trading.last_resends if not report.number):
+            for body in (report.body for report in trading.reports + trading.last_resends if not report.number):
                 if isinstance(body, Misnumbered):
                     sent = {how for how in ("same", "altered", "ahead") if (body.request, how) in trading.repeats}
                     age = body.last_request - body.request
@@ -263,12 +301,16 @@ class Checks:
                 require_same(f"executions of account {account} in matching-{group}",
                              [report.body for report in executions
                               if self.record.layout.group_of(report.body.instrument) == group],
-                             self.matcher.executions[account, group])
+                             [body if trading.protocol == "websocket" else in_binary(body)
+                              for body, _ in self.matcher.executions[account, group]])
             for report in executions:
-                require(self.answers[account, max(report.body.request, report.body.cause)].number < report.number,
+                cause = report.body.cause
+                if cause and trading.requests[cause - 1].instrument == EVERY:  # Its answer waits for every group.
+                    cause = 0
+                require(self.answers[account, max(report.body.request, cause)].number < report.number,
                         "an execution came before its answer", report)
-            require_same(f"reports of account {account}, read again", [report[1:] for report in trading.replayed],
-                         [report[1:] for report in reports])
+            require_same(f"reports of account {account}, read again", [report[1:4] for report in trading.replayed],
+                         [(*report[1:3], in_binary(report.body)) for report in reports])
         logons = sum(len(trading.logons) for trading in self.record.accounts.values())
         return (", ".join(f"{count:,} {protocol}" for protocol, count in totals.items())
                 + f" reports over {logons} logons, and the same again in binary from report 1")
@@ -277,8 +319,13 @@ class Checks:
         """7  A FIX session gets each report once and in order, across gateways"""
         sessions = [trading for trading in self.record.accounts.values() if trading.protocol == "fix"]
         for trading in sessions:
-            require_same("ExecutionReports", [report[2:] for report in trading.fix],
-                         [in_fix(trading.requests[report.body.request - 1], report.body) for report in trading.reports])
+            expected = (in_fix(trading.requests, report) for report in trading.reports)
+            require_same("ExecutionReports", [report[2:9] for report in trading.fix], list(filter(None, expected)))
+            require(set(trading.fix_changes) == {1}, "a cancel or replace did not get exactly one reply")
+            self._require_averages(trading)
+        for account, trading in self.record.accounts.items():
+            require_same("OrderIDs", [report.order_id for report in trading.fix],
+                         [f"{account}-{report.request}" for report in trading.fix])
         ids = Counter(report.exec_id for trading in sessions for report in trading.fix)
         require(ids and max(ids.values()) == 1, "an ExecID was used twice", ids.most_common(1))
         return f"{len(ids):,} ExecutionReports in {len(sessions)} sessions"
@@ -292,39 +339,56 @@ class Checks:
         return f"{causes.total()} ousted clients' requests did nothing; they were told {dict(causes)}"
 
     def trades_posted_once(self):
-        """7  Each fill is one trade, posted once in the ledger"""
-        for stream, rows in self.record.ledger.items():
-            require_same(f"{stream} in the ledger", rows, self.matcher.rows[stream])
-            posted = [highest for _, highest in self.record.ledger_progress[stream]]
-            require_same(f"the ledger's progress in {stream}", posted, sorted(posted))
-        return f"{sum(map(len, self.record.ledger.values())):,} fills, trades and rows"
+        """7  Each fill is one trade, posted once in every ledger"""
+        streams = self.record.layout.names("trades")
+        copies = {place: rows for place, rows in self.record.ledgers.items() if place[1] in streams}
+        for (ledger, stream), rows in copies.items():
+            require_same(f"{stream} in {ledger}", rows, self.matcher.rows[stream])
+        require(copies and not self.record.ledger_lapses, "a ledger went back", *self.record.ledger_lapses)
+        return f"{len(self.matcher.fills):,} fills, trades and rows in each of {len(copies) // len(streams)} ledgers"
 
     def funds_exact(self):
         """7  Funds are frozen exactly while an order needs them"""
         for point in self.record.checkpoints:
-            matcher = self._replay(entry for entry in self.accepted
-                                   if entry[1].number <= point.numbers[entry[1].account])
-            require_same("balances", sorted(point.balances), sorted(matcher.balances()))
-        return (f"{len(self.record.deposits)} holdings at {len(self.record.checkpoints)} checkpoints, "
+            matcher = self._replay((entry for entry in self.inputs
+                                    if entry.request.number <= point.numbers.get(entry.request.account, -1)),
+                                   self.record.deposits(point.transfers))
+            seen = (row.split(",")[:4] for row in point.balances)
+            require_same("balances", sorted(",".join(row) for row in seen if row[2:] != ["0", "0"]),
+                         sorted(row for row in matcher.balances() if not row.endswith(",0,0")))
+        return (f"{len(self.record.deposits())} holdings at {len(self.record.checkpoints)} checkpoints, "
                 f"with {sum(map(len, self.matcher.resting.values()))} orders open at the last")
 
     def nobody_overdraws(self):
         """7  No order is accepted without funds"""
-        for account in self.record.accounts:
+        for account in self.record.poor:
             self._require_funded(account)
         refusals = sum(report.body.outcome == "insufficient_funds" for report in self.answers.values())
-        return f"{refusals:,} orders refused, and no account's reports add up to less than nothing"
+        return f"{refusals:,} orders refused, and the poor account's reports never add up to less than nothing"
 
     def verify_agrees(self):
         """-  kestrel verify agrees"""
         require(self.record.verify[0] == 0, "verify failed", *self.record.verify[1].splitlines())
         return "exit 0"
 
-    def _replay(self, accepted):
-        matcher = Matcher(self.record.deposits, self.record.layout)
-        for sequence, request in accepted:
-            matcher.apply(sequence, request)
+    def _replay(self, inputs, deposits):
+        matcher = Matcher(deposits, self.record.layout)
+        for entry in inputs:
+            if entry.row:
+                matcher.copy_result(entry.sequence, entry.request, entry.row)
+            else:
+                matcher.apply(entry.sequence, entry.request, entry.time_ms)
         return matcher
+
+    @staticmethod
+    def _require_averages(trading):
+        spent = Counter()
+        for report in (report for report in trading.fix if report.kind == "fill"):
+            spent[report.request] += report.lots * report.price
+            average = spent[report.request] * Fraction(LISTINGS[trading.requests[report.request - 1].instrument].tick)
+            error = abs(Fraction(report.average) - average / report.filled)
+            require(len(report.average.replace(".", "")) <= 15 and error <= max(1, average / report.filled) / 10**14,
+                    "AvgPx is not the average to 15 digits", report)
 
     def _route(self, stream, group):
         """For each of a matching group's trades in a stream: when the newest order so far was made, and its posting."""
@@ -336,35 +400,44 @@ class Checks:
     def _require_funded(self, account):
         """An order's funds were frozen before it was accepted, so only earlier reports can have paid for it."""
         trading = self.record.accounts[account]
-        available = Counter({asset: amount for (owner, asset), amount in self.record.deposits.items()
-                             if owner == account})
+        funds = Counter({asset: units for (owner, asset), units in self.record.deposits().items() if owner == account})
+        needs = Counter()  # By request.
         for body in (report.body for report in numbered(trading.reports)):
             request = trading.requests[body.request - 1]
-            if request.action not in ("new", "replace"):
+            if request.action not in ("new", "replace") or getattr(body, "outcome", "accepted") != "accepted":
                 continue
-            asset, each = (0, request.price) if request.buy else (request.instrument, 1)
-            if isinstance(body, Answer):
-                available[asset] -= each * request.quantity * (body.outcome == "accepted")
-                require(available[asset] >= 0, "an order was accepted without funds", request)
-            elif body.kind == "fill":
-                available[0] += body.lots * (body.beat if request.buy else request.price + body.beat)
-                available[request.instrument] += body.lots * request.buy
-            else:
-                available[asset] += each * (request.quantity if body.kind == "missed" else body.lots)
+            terms = LISTINGS[request.instrument]
+            price, lots = (request.price, request.quantity) if isinstance(body, Answer) else (body.price, body.open)
+            asset, units = terms.funds(request.buy, price, lots)
+            funds[asset] += needs[request.number] - units
+            needs[request.number] = units
+            if getattr(body, "kind", None) == "fill":
+                funds[asset] -= terms.funds(request.buy, fill_price(body), body.lots)[1]
+                bought, units = terms.proceeds(request.buy, fill_price(body), body.lots)
+                funds[bought] += units
+            require(funds[asset] >= 0, "an order was accepted or amended without funds", request, body)
 
     def _outcomes(self, request):
-        if request.instrument > INSTRUMENTS:
+        if request.instrument == UNLISTED:
             return {"unknown_instrument"}
-        if request.action not in ("new", "replace"):
+        if request.action not in ("new", "replace", "amend"):
             return {"accepted"}
         if not request.price or not request.quantity:
             return {"invalid_quantity" if request.price else "invalid_price"}
-        if request.quantity == UNAFFORDABLE or request.buy and request.price * request.quantity >= 2**63:
+        either = {"accepted", "insufficient_funds"}
+        if request.action == "amend":
+            if request.tif in ("ioc", "fok"):
+                return {"invalid_tif"}
+            # One that cannot be paid for is still accepted if its order has closed.
+            dear = request.price * request.quantity >= 2**50
+            return either if dear or request.account in self.record.poor else {"accepted"}
+        cost = LISTINGS[request.instrument].funds(request.buy, request.price, request.quantity)[1]
+        if request.quantity == UNAFFORDABLE or cost >= 2**63:
             return {"insufficient_funds"}
-        return {"accepted", "insufficient_funds"} if request.account in self.record.poor else {"accepted"}
+        return either if request.account in self.record.poor else {"accepted"}
 
     def _created(self, request):
-        return self.record.accounts[request.account].created[request.number - 1]
+        return self.record.accounts[request.account].created[request.number - 1] if request.number else 0
 
     def _created_in(self, window):
         return [(account, place + 1) for account, trading in self.record.accounts.items()
@@ -379,4 +452,5 @@ class Checks:
 ALL = (Checks.majority_first, Checks.results_reach_the_bus, Checks.one_content_an_id, Checks.output_resumes,
        Checks.cut_off_cannot_publish, Checks.whole_ranges, Checks.trim_follows_consumers, Checks.recovering_is_silent,
        Checks.one_answer, Checks.same_answer_on_resend, Checks.reports_once, Checks.fix_reports_once,
-       Checks.logon_fences, Checks.trades_posted_once, Checks.funds_exact, Checks.nobody_overdraws, Checks.verify_agrees)
+       Checks.logon_fences, Checks.trades_posted_once, Checks.funds_exact, Checks.nobody_overdraws,
+       Checks.verify_agrees)

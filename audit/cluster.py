@@ -7,9 +7,11 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -56,6 +58,8 @@ class Cluster:
         self.gateways = {}  # Addresses, by the name of the port.
         self.nodes = {}  # By name, as `status` last showed them with a pid.
         self.frozen = set()
+        self.disks = Counter()  # By node: how often its disk has been replaced.
+        self.disk_lock = threading.RLock()  # Opening a database would leave files in a folder that is being replaced.
 
     def command(self, verb, *options):
         return [str(word) for word in (KESTREL, verb, "--config", self.folder / "cluster.toml", *options)]
@@ -69,7 +73,7 @@ class Cluster:
             raise Stuck(f"kestrel {verb} {' '.join(map(str, options))} exited with {done.returncode}: {done.stderr}")
         return done.stdout
 
-    def create(self, *options):
+    def create(self, before_ledgers, *options):
         self.run("create", "--hosts", HOST, *options)
         file = self.folder / "cluster.toml"
         text = file.read_text()
@@ -79,6 +83,11 @@ class Cluster:
             text = re.sub(rf"^{key} = .*", f"{key} = {value}", text, flags=re.M)
         file.write_text(text)
         self.run("format")
+        # Without ledgers nothing is trimmed, so the caller can register for every stream from its first message.
+        self.start([name for name, group in re.findall(r'^name = "(.+)"\ngroup = "(.+)"', text, re.M)
+                    if group != "ledger"])
+        self.run("setup")
+        before_ledgers()
         self.run("up")
         self.status()
         if "--tls" in options:
@@ -110,9 +119,9 @@ class Cluster:
         rows = [row for row in done.stdout.splitlines() if not row.startswith("id,")]
         return Read(started, time.time(), node, stream, first, last, done.returncode, rows, done.stderr.strip())
 
-    def query_ledger(self, sql):
-        database = self.data(self.members("ledger")[0]) / "ledger.db"
-        with closing(sqlite3.connect(f"{database.as_uri()}?mode=ro", uri=True)) as ledger:
+    def query_ledger(self, name, sql):
+        database = self.data(name) / "ledger.db"
+        with self.disk_lock, closing(sqlite3.connect(f"{database.as_uri()}?mode=ro", uri=True)) as ledger:
             return ledger.execute(sql).fetchall()
 
     def elections(self):
@@ -143,16 +152,30 @@ class Cluster:
         copy = self.folder / f"copy-of-{name}"
         shutil.rmtree(copy, ignore_errors=True)
         self.freeze([name])
-        shutil.copytree(self.data(name), copy)
+        with self.disk_lock:
+            shutil.copytree(self.data(name), copy)
         self.thaw([name])
         return copy
 
     def replace_disk(self, name, copy=None):
-        shutil.rmtree(self.data(name))
-        if copy:
-            copy.rename(self.data(name))
-        else:
-            self.data(name).mkdir()
+        with self.disk_lock:
+            self.disks[name] += 1
+            shutil.rmtree(self.data(name))
+            if copy:
+                copy.rename(self.data(name))
+            else:
+                self.data(name).mkdir()
+
+    @contextmanager
+    def unreachable(self, name):
+        """Drops every packet of the connections made to a node. Only for the audit's own network namespace."""
+        port = self.nodes[name]["address"].rpartition(":")[2]
+        subprocess.run(["nft", "table ip audit { chain cut { type filter hook input priority 0; "
+                               f"tcp dport {port} drop; tcp sport {port} drop; }}; }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table ip audit"], check=True)
 
     def remove_witnesses(self):
         witnesses = list(Path("/dev/shm").glob(f"kestrel-{self.id}@*"))

@@ -9,28 +9,33 @@ from functools import partial
 from cluster import Stuck, in_parallel, wait_for
 from layout import matching_group, output
 from record import Request, Window
-from trader import SWEPT
+from venue import SWEPT
 
 # Several times what a node matches or settles in one turn.
 SWEPT_ORDERS = 20_000
 
 
 class Faults:
-    def __init__(self, cluster, observers, traders, record, seed):
+    def __init__(self, cluster, observers, traders, probes, record, seed):
         self.cluster, self.observers, self.traders, self.record = cluster, observers, traders, record
+        self.probes = probes
         self.random = random.Random(f"{seed}/faults")
         self.leaders = {}
 
-    def schedule(self, brokers):
+    def schedule(self, brokers, cuts):
+        """The faults for before the first trim, and those for after it."""
         groups = self.cluster.groups()
         others = [group for group in groups if group != "matching-1"]
-        dealt = self.random.sample(groups, len(groups)) * 2
+        dealt = self.random.sample(groups, len(groups))
         faults = [
             partial(self.kill_leaders, ["matching-1"]),
             partial(self.kill_leaders, self.random.sample(groups, 2)),
             partial(self.freeze_leaders, groups),
             *(partial(self.cut_off_leader, group) for group in groups),
-            partial(self.empty_disk, dealt[0]),
+            partial(self.stop_leaders, groups),
+            *(partial(self.hide_leader, group) for group in groups if cuts),
+            self.disconnect,
+            self.flood,
             partial(self.old_disk, dealt[1]),
             partial(self.rollback, "matching-1"),
             partial(self.rollback, self.random.choice(others)),
@@ -38,15 +43,18 @@ class Faults:
             partial(self.sweep, "matching"),
             partial(self.sweep, "oms"),
             self.lose_gateways,
-            self.kill_ledger,
-            partial(self.power_cut, dealt[2]),
+            self.kill_ledgers,
+            partial(self.power_cut, dealt[0]),
         ]
         if "bus-1" in groups:
             faults.append(self.kill_bus)
         if brokers:
             faults.append(partial(self.freeze_kafka, brokers))
         self.random.shuffle(faults)
-        return faults
+        half = len(faults) * 3 // 5
+        after_trim = [*faults[half:], *(partial(self.empty_disk, group) for group in groups), self.lose_ledgers]
+        self.random.shuffle(after_trim)
+        return [self.revoke, *faults[:half]], after_trim
 
     def await_health(self):
         def leaders(status):
@@ -70,6 +78,21 @@ class Faults:
             self.cluster.freeze([self.leaders[group]])
             self._await_trades()
             self.cluster.thaw([self.leaders[group]])
+
+    def stop_leaders(self, groups):
+        for group in groups:
+            self._announce(f"stop the leader of {group} gracefully")
+            self.cluster.run("stop", self.leaders[group])
+            self._await_trades()
+            self.cluster.start([self.leaders[group]])
+            self.await_health()
+
+    def hide_leader(self, group):
+        self._announce(f"drop every connection to the leader of {group}, but not those that it made")
+        with self.cluster.unreachable(self.leaders[group]):
+            start = time.time()
+            self._await_trades()
+            self.record.cuts.append(Window(start, time.time(), group, (self.leaders[group],)))
 
     def cut_off_leader(self, group):
         self._announce(f"freeze every follower of {group}")
@@ -148,8 +171,33 @@ class Faults:
         self.cluster.kill([second])
         self.cluster.start([second])
 
-    def kill_ledger(self):
-        self._announce("kill -9 the ledger")
+    def lose_ledgers(self):
+        """Each rebuilds what the bus has trimmed, and the last can only have it from rebuilt ones."""
+        names = self.cluster.members("ledger")
+        self.random.shuffle(names)
+        for name, old in [(names[0], True), *((name, False) for name in names)]:
+            self._announce(f"kill {name}, and start it on {'an old copy of its' if old else 'an empty'} folder")
+            copy = self.cluster.copy_disk(name) if old else None
+            self._await_trades()
+            self._restart_on(name, copy)
+            for stream in self.record.layout.names("trades") + self.record.layout.names("changes"):
+                wait_for(f"{name} to rebuild {stream}",
+                         partial(self.observers.ledgers_hold, stream, len(self.record.tails[stream])))
+
+    def disconnect(self):
+        self._announce("leave orders behind in each way that should cancel them, also while nodes are killed")
+        self.probes.disconnect(lambda: self._crash(self.leaders[self.probes.oms_group()]), self._crash)
+
+    def revoke(self):
+        self._announce("revoke a trader's keys, and kill -9 the leader of its group at once")
+        self.probes.revoke(lambda: self._crash(self.leaders[self.probes.oms_group()]))
+
+    def flood(self):
+        self._announce("let one key flood the venue with orders, queries and cancels of nothing")
+        self.probes.flood()
+
+    def kill_ledgers(self):
+        self._announce("kill -9 every ledger")
         start = time.time()
         self.cluster.kill(self.cluster.members("ledger"))
         self.cluster.start(self.cluster.members("ledger"))
@@ -157,10 +205,11 @@ class Faults:
         self.record.pauses.append(Window(start, time.time(), "ledger"))
 
     def kill_bus(self):
-        self._announce("kill -9 the whole bus for 2 s")
+        self._announce("kill -9 the whole bus for over 2 s, and amend an order meanwhile")
         self.cluster.kill(self.cluster.members("bus-1"))
-        time.sleep(2)
-        self.cluster.start(self.cluster.members("bus-1"))
+        with self.probes.amend_without_results():
+            time.sleep(2)
+            self.cluster.start(self.cluster.members("bus-1"))
 
     def freeze_kafka(self, brokers):
         self._announce("freeze every Kafka broker for 3 s, and kill -9 the leader of matching-1 meanwhile")
@@ -202,7 +251,13 @@ class Faults:
         time.sleep(0.5)
         self.record.forgetful.append(Window(start, time.time(), group, tuple(names)))
 
+    def _crash(self, name):
+        self.cluster.kill([name])
+        self.cluster.start([name])
+        self.await_health()
+
     def _restart_on(self, name, copy):
+        self.record.lost_disks.append((name, "old" if copy else "empty", bool(self.record.trims)))
         self.cluster.kill([name])
         self.cluster.replace_disk(name, copy)
         self.cluster.start([name])

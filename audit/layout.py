@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-RESULTS, TRADES = "results-1", "trades-1"
+RESULTS, TRADES, CHANGES = "results-1", "trades-1", "changes-1"
 
 
 class Layout(NamedTuple):
@@ -14,16 +14,21 @@ class Layout(NamedTuple):
     def names(self, kind):
         return [f"{kind}-{group}" for group in range(1, self.groups + 1)]
 
-    def streams(self):
+    def matched_streams(self):
+        """Those whose every row follows from the accepted requests."""
         return self.names("results") + self.names("trades")
+
+    def streams(self):
+        return self.matched_streams() + self.names("changes")
 
     def deciders(self, request):
         """The groups that must commit a request before it is accepted."""
-        return f"oms-{self.group_of(request.account)}", f"matching-{self.group_of(request.instrument)}"
+        matching = [f"matching-{self.group_of(request.instrument)}"] if request.instrument else []
+        return f"oms-{self.group_of(request.account)}", *matching
 
 
 def producer(stream):
-    return stream.replace("results", "matching").replace("trades", "oms")
+    return stream.replace("results", "matching").replace("trades", "oms").replace("changes", "oms")
 
 
 def output(group):

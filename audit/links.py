@@ -17,8 +17,9 @@ class Closed(ConnectionError):
 
 
 class Link:
-    def __init__(self, address, authority):
-        self.socket = socket.create_connection(address, timeout=3 * HEARTBEAT_S)
+    def __init__(self, address, authority, heartbeat_s=HEARTBEAT_S):
+        self.heartbeat_s = heartbeat_s
+        self.socket = socket.create_connection(address, timeout=3 * heartbeat_s)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if authority:
             context = ssl.create_default_context(cafile=authority)
@@ -38,13 +39,13 @@ class Link:
         return data
 
     def owes_heartbeat(self):
-        return time.time() - self.spoke > HEARTBEAT_S / 2
+        return time.time() - self.spoke > self.heartbeat_s / 2
 
     def transfer(self, wait):
         readable, writable, _ = select.select([self.socket], [self.socket] if self.outgoing else [], [], wait)
         if readable:
             self._read()
-        elif time.time() - self.heard > 3 * HEARTBEAT_S:
+        elif time.time() - self.heard > 3 * self.heartbeat_s:
             raise ConnectionError("the gateway is silent")
         if writable:
             self.flush()

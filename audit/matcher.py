@@ -2,7 +2,10 @@
 
 from collections import Counter, defaultdict
 
-from record import Execution
+from record import Execution, Stamp
+from venue import LISTINGS
+
+GENERATION = 1
 
 
 class Order:
@@ -13,7 +16,8 @@ class Order:
 
     def funds(self, lots):
         """The holding that these lots freeze, and how much of it."""
-        return ((self.account, 0), self.price * lots) if self.buy else ((self.account, self.instrument), lots)
+        asset, units = LISTINGS[self.instrument].funds(self.buy, self.price, lots)
+        return (self.account, asset), units
 
 
 class Matcher:
@@ -22,14 +26,20 @@ class Matcher:
         self.available, self.frozen = Counter(deposits), Counter()
         self.levels = defaultdict(dict)  # By (instrument, buy), then by price: orders, oldest first.
         self.resting = defaultdict(dict)  # By (account, instrument), then by request.
-        self.rows = {stream: [] for stream in layout.streams()}
-        self.causes = {stream: [] for stream in layout.streams()}  # The request behind each row.
+        self.rows = {stream: [] for stream in layout.matched_streams()}
+        self.causes = {stream: [] for stream in layout.matched_streams()}  # The request behind each row.
         self.trades = defaultdict(list)  # By (stream, matching group), until `publish_trades`.
-        self.executions = defaultdict(list)  # By (account, matching group).
-        self.group = self.sequence = self.request = None
+        self.executions = defaultdict(list)  # By (account, matching group): (body, stamp).
+        self.fills = {}  # By trade ID: (instrument, taker's side, price, lots, stamp, buyer's order, seller's order).
+        self.group = self.sequence = self.request = self.time_ms = None
 
-    def apply(self, sequence, request):
+    def copy_result(self, sequence, request, row):
+        """A result on an instrument that is not modelled, which still takes its ID."""
+        self._emit(f"results-{self.layout.group_of(request.instrument)}", request, sequence, row.split(",", 3)[3])
+
+    def apply(self, sequence, request, time_ms):
         self.group, self.sequence, self.request = self.layout.group_of(request.instrument), sequence, request
+        self.time_ms = time_ms
         mine = self.resting[request.account, request.instrument]
         order = Order(request) if request.action in ("new", "replace") else None
         if order:
@@ -42,9 +52,12 @@ class Matcher:
                 self._take_off(target, target.open)
         elif (target := mine.get(request.target)) is None:
             self._result("missed", request.instrument, request.account, request.number, "", "", "", "")
-            self.executions[request.account, self.group].append(Execution("missed", request.number, request.instrument))
+            self.executions[request.account, self.group].append(
+                (Execution("missed", request.number, request.instrument), Stamp(time_ms)))
             if order:
                 self._release(order, order.open)
+        elif request.action == "amend":
+            self._amend(target, request)
         else:
             self._take_off(target, min(request.quantity, target.open) if request.action == "reduce" else target.open)
             if order:
@@ -60,6 +73,23 @@ class Matcher:
     def balances(self):
         return [f"{account},{asset},{self.available[account, asset]},{self.frozen[account, asset]}"
                 for account, asset in sorted(self.available)]
+
+    def _amend(self, order, request):
+        lots = request.quantity - order.filled
+        if lots <= 0:
+            self._take_off(order, order.open)
+            return
+        keeps_place = request.price == order.price and lots <= order.open
+        if not keeps_place:
+            self._remove(order)
+        self._release(order, order.open)
+        order.improvement += (request.price - order.price) * order.filled * (1 if order.buy else -1)
+        taken_off, order.price, order.open = max(0, order.open - lots), request.price, lots
+        self._release(order, -lots)
+        self._result("amended", order.instrument, order.account, order.number, "", "", order.price, lots)
+        self._report(order, taken_off, "amended", cause=request.number)
+        if not keeps_place:
+            self._enter(order, request.tif)
 
     def _enter(self, order, tif):
         makers, lots, meets_own = [], 0, False
@@ -90,17 +120,21 @@ class Matcher:
     def _fill(self, taker, maker):
         lots, price = min(taker.open, maker.open), maker.price
         buyer, seller = (taker, maker) if taker.buy else (maker, taker)
+        stamp = Stamp(self.time_ms, f"{GENERATION}-{self.group}-{len(self.rows[f'results-{self.group}']) + 1}")
+        side, terms = "buy" if taker.buy else "sell", LISTINGS[taker.instrument]
         result_id = self._result("fill", taker.instrument, taker.account, taker.number, maker.account, maker.number,
-                                 price, lots)
-        self.trades[f"trades-{self.layout.group_of(taker.account)}", self.group].append(
-            (self.request, (self.group, result_id, taker.instrument, buyer.account, seller.account, price, lots)))
+                                 price, lots, trade_id=stamp.trade_id)
+        self.trades[f"trades-{self.layout.group_of(taker.account)}", self.group].append((self.request, (
+            self.group, result_id, taker.instrument, buyer.account, seller.account, price, lots, *stamp, side,
+            buyer.number, seller.number)))
+        self.fills[stamp.trade_id] = (taker.instrument, side, price, lots, stamp, buyer, seller)
         for order, sign in ((buyer, 1), (seller, -1)):
-            self.available[order.account, 0] -= sign * price * lots
-            self.available[order.account, order.instrument] += sign * lots
+            self.available[order.account, terms.quote] -= sign * price * lots * terms.quote_units
+            self.available[order.account, terms.base] += sign * lots * terms.base_units
             beat = abs(order.price - price)
             order.filled += lots
             order.improvement += beat * lots
-            self._shrink(order, lots, "fill", maker=order is maker, beat=beat)
+            self._shrink(order, lots, "fill", trade_id=stamp.trade_id, maker=order is maker, beat=beat)
 
     def _take_off(self, order, lots):
         kind = "cancelled" if lots == order.open else "reduced"
@@ -110,10 +144,17 @@ class Matcher:
     def _shrink(self, order, lots, kind, **details):
         order.open -= lots
         self._release(order, lots)
-        self.executions[order.account, self.group].append(Execution(
+        self._report(order, lots, kind, **details)
+        if not order.open:
+            self._remove(order)
+
+    def _report(self, order, lots, kind, trade_id="", **details):
+        self.executions[order.account, self.group].append((Execution(
             kind, order.number, order.instrument, order.buy, order.price, lots, order.open, order.filled,
-            order.improvement, **details))
-        if not order.open and self.resting[order.account, order.instrument].pop(order.number, None):
+            order.improvement, **details), Stamp(self.time_ms, trade_id)))
+
+    def _remove(self, order):
+        if self.resting[order.account, order.instrument].pop(order.number, None):
             levels = self.levels[order.instrument, order.buy]
             levels[order.price].remove(order)
             if not levels[order.price]:
@@ -124,8 +165,8 @@ class Matcher:
         self.available[holding] += amount
         self.frozen[holding] -= amount
 
-    def _result(self, *fields):
-        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields)
+    def _result(self, *fields, trade_id=""):
+        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields, self.time_ms, trade_id)
 
     def _emit(self, stream, cause, *fields):
         rows = self.rows[stream]

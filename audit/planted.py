@@ -2,10 +2,13 @@
 
 from dataclasses import replace
 
+import conduct
+import money
 from checks import Breach, Checks, numbered
-from layout import RESULTS, TRADES, matching_group
+from layout import CHANGES, RESULTS, TRADES, matching_group
 from record import Answer, Execution
 from trader import UNAFFORDABLE
+from venue import EVERY, PROBED
 
 
 def without(items, place):
@@ -30,11 +33,52 @@ def with_report(record, report, **fields):
                         reports=changed(reports, reports.index(report), report._replace(**fields)))
 
 
+def with_ledger(record, stream, change):
+    return replace(record, ledgers={**record.ledgers, ("ledger-2", stream): change(record.ledgers["ledger-2", stream])})
+
+
+def with_first(record, field, condition=lambda item: True, **fields):
+    """Changes the first item of one of the record's lists that meets the condition."""
+    items = getattr(record, field)
+    place = next(place for place, item in enumerate(items) if condition(item))
+    return replace(record, **{field: changed(items, place, items[place]._replace(**fields))})
+
+
+def with_changes(record, change):
+    return replace(record, tails={**record.tails, CHANGES: change(record.tails[CHANGES])})
+
+
+def with_fix(record, kind, change):
+    account, trading = next(entry for entry in record.accounts.items() if entry[1].fix)
+    place = next(place for place, report in enumerate(trading.fix) if report.kind == kind)
+    return with_account(record, account, fix=changed(trading.fix, place, change(trading.fix[place])))
+
+
+def with_field(row, place, change):
+    fields = row.split(",")
+    return ",".join(changed(fields, place, str(change(fields[place]))))
+
+
+def with_statement(record, kind, column, change):
+    place = next(place for place, line in enumerate(record.statements) if f",{kind}," in line)
+    return replace(record, statements=changed(record.statements, place,
+                                              with_field(record.statements[place], column, change)))
+
+
+def first_execution(record, account, kind):
+    return next(report for report in numbered(record.accounts[account].reports, Execution) if report.body.kind == kind)
+
+
+def last_transfer(tail):
+    return max(place for place, (_, row) in enumerate(tail) if ",transferred," in row)
+
+
 def accepted_without_a_majority(record):
     window = next(window for window in record.cut_off if window.group == record.layout.names("matching")[-1])
     trading = record.accounts[1]
     report = next(report for report in numbered(trading.reports, Answer)
                   if report.body.group == record.layout.groups
+                  and trading.requests[report.body.request - 1].instrument != EVERY
                   and trading.created[report.body.request - 1] > window.start)
     return with_report(record, report, at=window.end - 0.001), Checks.majority_first
 
@@ -99,31 +143,34 @@ def report_is_lost(record):
 
 
 def trade_is_posted_twice(record):
-    return replace(record, ledger={TRADES: doubled(record.ledger[TRADES], 99)}), Checks.trades_posted_once
+    return with_ledger(record, TRADES, lambda rows: doubled(rows, 99)), Checks.trades_posted_once
 
 
 def funds_stay_frozen(record):
     point = record.checkpoints[0]
-    account, asset, available, frozen = map(int, point.balances[0].split(","))
+    account, asset, available, frozen = map(int, point.balances[0].split(",")[:4])
     balances = changed(point.balances, 0, f"{account},{asset},{available - 1},{frozen + 1}")
     return replace(record, checkpoints=[point._replace(balances=balances)]), Checks.funds_exact
 
 
 def order_is_accepted_without_funds(record):
     report = next(report for report in numbered(record.accounts[record.poor[0]].reports, Answer)
-                  if record.accounts[report.account].requests[report.body.request - 1].quantity == UNAFFORDABLE)
+                  if (request := record.accounts[report.account].requests[report.body.request - 1]).action == "new"
+                  and request.quantity == UNAFFORDABLE)
     return with_report(record, report, body=report.body._replace(outcome="accepted")), Checks.nobody_overdraws
 
 
 def answer_names_another_group(record):
-    report = next(report for report in numbered(record.accounts[1].reports, Answer) if report.body.group)
+    report = next(report for report in numbered(record.accounts[1].reports, Answer)
+                  if report.body.group and record.accounts[1].requests[report.body.request - 1].instrument != EVERY)
     return with_report(record, report, body=report.body._replace(group=report.body.group + 1)), Checks.one_answer
 
 
 def cost_wraps_round(record):
     trading = record.accounts[1]
     report = next(report for report in numbered(trading.reports, Answer)
-                  if trading.requests[report.body.request - 1].price == 2**62)
+                  if (request := trading.requests[report.body.request - 1]).action == "new"
+                  and request.price == 2**64 // 5 + 1)
     return with_report(record, report, body=report.body._replace(outcome="accepted")), Checks.one_answer
 
 
@@ -148,20 +195,158 @@ def one_groups_trades_swap(record):
     return replace(record, tails={**record.tails, stream: tail}), Checks.one_content_an_id
 
 
+def fill_is_settled_in_ticks_and_lots(record):
+    point = record.checkpoints[-1]
+    short = with_field(point.balances[0], 2, lambda available: int(available) + 1000 * 9)
+    return replace(record, checkpoints=[point._replace(balances=changed(point.balances, 0, short))]), Checks.funds_exact
+
+
+def balance_shows_other_decimals(record):
+    point = record.checkpoints[-1]
+    row = with_field(point.balances[0], 6, lambda amount: amount.replace(".", ""))
+    return replace(record, checkpoints=[point._replace(balances=changed(point.balances, 0, row))]), money.exact_legs
+
+
+def leg_has_another_amount(record):
+    return with_statement(record, "buy", 10, lambda amount: amount + "1"), money.exact_legs
+
+
+def leg_is_in_another_asset(record):
+    return with_statement(record, "sell", 1, lambda asset: (int(asset) + 1) % 3), money.exact_legs
+
+
+def statement_closes_one_unit_off(record):
+    closing = [with_field(line, 12, lambda units: int(units) + 1) if line.startswith("1,0,") and ",closing," in line
+               else line for line in record.statements]
+    return replace(record, statements=closing), money.statements_equal_balances
+
+
+def transfer_is_published_twice(record):
+    return with_changes(record, lambda tail: doubled(tail, last_transfer(tail))), money.transfers_once
+
+
+def transfer_is_not_published(record):
+    return with_changes(record, lambda tail: without(tail, last_transfer(tail))), money.transfers_once
+
+
+def repeated_transfer_gets_another_answer(record):
+    refused = record.transfers[0]._replace(applied=False)
+    return replace(record, transfers=[refused, *record.transfers]), money.transfers_once
+
+
+def changes_skip_an_id(record):
+    return with_changes(record, lambda tail: without(tail, 9)), Checks.one_content_an_id
+
+
+def ledger_lacks_a_change(record):
+    return with_ledger(record, CHANGES, lambda rows: without(rows, 9)), money.transfers_once
+
+
+def rebuilt_ledger_lacks_trimmed_trades(record):
+    return with_ledger(record, TRADES, lambda rows: rows[100:]), money.one_disk_loses_nothing
+
+
+def websocket_gives_another_trade_id(record):
+    report = first_execution(record, 3, "fill")
+    return with_report(record, report, stamp=report.stamp._replace(trade_id="1-1-0")), money.one_time_and_id
+
+
+def fix_gives_another_time(record):
+    return (with_fix(record, "fill", lambda report: report._replace(
+        stamp=report.stamp._replace(time_ms=report.stamp.time_ms + 1))), Checks.fix_reports_once)
+
+
+def fix_average_has_too_many_digits(record):
+    return with_fix(record, "fill", lambda report: report._replace(average=f"{float(report.average):.20f}")), \
+        Checks.fix_reports_once
+
+
+def market_data_gives_another_time(record):
+    *trade, stamp = record.prints[0]
+    return replace(record, prints=[(*trade, stamp._replace(time_ms=stamp.time_ms + 1))]), money.one_time_and_id
+
+
+def old_client_is_sent_a_time(record):
+    report = first_execution(record, 7, "fill")
+    return with_report(record, report, stamp=report.stamp._replace(time_ms=1)), money.one_time_and_id
+
+
+def amend_forgets_the_fills(record):
+    report = next(report for report in numbered(record.accounts[1].reports, Execution)
+                  if report.body.kind == "amended" and report.body.filled)
+    body = report.body._replace(open=report.body.open + report.body.filled)
+    return with_report(record, report, body=body), conduct.amend_keeps_its_total
+
+
+def fix_fills_past_order_qty(record):
+    return (with_fix(record, "fill", lambda report: report._replace(filled=report.total + 1, open=0)),
+            conduct.amend_keeps_its_total)
+
+
+def amend_freezes_only_its_new_terms(record):
+    return with_first(record, "holds", frozen=record.holds[0].frozen * 2 // 3), conduct.amend_freezes_what_it_lacks
+
+
+def cancel_all_leaves_an_order(record):
+    trading = record.accounts[1]
+    report = next(report for report in numbered(trading.reports, Execution)
+                  if report.body.cause and trading.requests[report.body.cause - 1].instrument == EVERY)
+    return (with_account(record, reports=without(trading.reports, trading.reports.index(report))),
+            conduct.cancel_all_takes_everything)
+
+
+def disconnect_leaves_an_order(record):
+    return with_first(record, "clearings", left=record.clearings[0].orders[:1]), conduct.disconnects_cancel
+
+
+def disconnects_cancel_is_not_published(record):
+    clearing = record.clearings[0]
+    gone = f",cancelled,{PROBED[0]},{clearing.account},{clearing.orders[0]},"
+    tails = {stream: [entry for entry in tail if gone not in entry[1]] for stream, tail in record.tails.items()}
+    return replace(record, tails=tails), conduct.disconnects_cancel
+
+
+def revoked_key_logs_on(record):
+    return replace(record, revoked=[*record.revoked, ("at the end", "port", "logged on")]), conduct.revocation_holds
+
+
+def greedy_key_takes_the_whole_table(record):
+    greed = record.greed[0]
+    return (with_first(record, "greed", outcomes={**greed.outcomes, "accepted": greed.capacity}),
+            conduct.greedy_key_gets_its_share)
+
+
+def bystander_waits_for_the_flood(record):
+    trading, (start, end) = record.accounts[1], record.greed[0].spell
+    report = next(report for report in numbered(trading.reports, Answer)
+                  if trading.created[report.body.request - 1] > start)
+    return with_report(record, report, at=end), conduct.greedy_key_gets_its_share
+
+
 ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_node_has_other_content, output_is_late,
        cut_off_leader_publishes, read_is_partial, rolled_back_node_is_elected, request_is_answered_twice,
        resend_gets_another_sequence, report_is_lost, trade_is_posted_twice, funds_stay_frozen,
        order_is_accepted_without_funds, answer_names_another_group, cost_wraps_round, websocket_gives_another_price,
-       fix_repeats_a_fill, one_groups_trades_swap)
+       fix_repeats_a_fill, one_groups_trades_swap, fill_is_settled_in_ticks_and_lots, balance_shows_other_decimals,
+       leg_has_another_amount, leg_is_in_another_asset, statement_closes_one_unit_off, transfer_is_published_twice,
+       transfer_is_not_published, repeated_transfer_gets_another_answer, changes_skip_an_id, ledger_lacks_a_change,
+       rebuilt_ledger_lacks_trimmed_trades, websocket_gives_another_trade_id, fix_gives_another_time,
+       fix_average_has_too_many_digits, market_data_gives_another_time, old_client_is_sent_a_time,
+       amend_forgets_the_fills, fix_fills_past_order_qty, amend_freezes_only_its_new_terms, cancel_all_leaves_an_order,
+       disconnect_leaves_an_order, disconnects_cancel_is_not_published, revoked_key_logs_on,
+       greedy_key_takes_the_whole_table, bystander_waits_for_the_flood)
 
 
-def missed(clean):
-    """The names of the planted faults that their check let through."""
+def missed(clean, breached):
+    """The names of the planted faults that their check let through. One that had already failed shows nothing."""
     names = []
     for plant in ALL:
         record, check = plant(clean.record)
+        if check in breached:
+            names.append(f"{plant.__name__} (not tried)")
+            continue
         checks = Checks(record)
-        checks.matcher = clean.matcher  # What the clean record's requests must cause.
+        checks.inputs, checks.matcher = clean.inputs, clean.matcher  # What the clean record's requests must cause.
         try:
             check(checks)
             names.append(plant.__name__)

@@ -1,5 +1,6 @@
 """What the audit sent and saw, without repair. Times are seconds on this machine's wall clock."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -46,11 +47,17 @@ class Misnumbered(NamedTuple):
     last_request: int
 
 
+class Stamp(NamedTuple):
+    time_ms: int = 0
+    trade_id: str = ""
+
+
 class Report(NamedTuple):
     at: float
     account: int
     number: int  # 0 for the reply to a resend or a wrong number.
     body: Answer | Execution | Misnumbered
+    stamp: Stamp
 
 
 class FixReport(NamedTuple):
@@ -62,6 +69,48 @@ class FixReport(NamedTuple):
     price: int
     open: int
     filled: int
+    stamp: Stamp
+    total: int  # OrderQty
+    average: str  # AvgPx
+    order_id: str
+
+
+class Transfer(NamedTuple):
+    """One `deposit` or `withdraw`, sent until it had an answer."""
+    key: str
+    account: int
+    asset: int
+    units: int
+    applied: bool
+    attempts: int = 1
+
+
+class Clearing(NamedTuple):
+    """Resting orders, something that should or should not cancel them, and what was left."""
+    what: str
+    account: int
+    orders: list
+    should_cancel: bool
+    left: list
+    frozen: int
+    seconds: float
+
+
+class Hold(NamedTuple):
+    """The funds frozen for an order whose versions, as (price, total), could all still fill."""
+    instrument: int
+    versions: list
+    frozen: int
+
+
+class Greed(NamedTuple):
+    """One key's flood. `calm` is a time of ordinary trading just before it."""
+    what: str
+    calm: tuple
+    spell: tuple
+    outcomes: dict
+    capacity: int
+    pids: tuple  # The nodes' processes, before and after.
 
 
 class Read(NamedTuple):
@@ -90,6 +139,7 @@ class Checkpoint(NamedTuple):
     numbers: dict
     balances: list
     reads: list
+    transfers: int  # How many had been made.
 
 
 class Trim(NamedTuple):
@@ -107,6 +157,7 @@ class Trading:
     created: list = field(default_factory=list)  # When each request came to exist; it was sent no earlier.
     reports: list = field(default_factory=list)
     fix: list = field(default_factory=list)  # The ExecutionReports that FIX's session layer passed on.
+    fix_changes: list = field(default_factory=list)  # For each cancel and replace, how many replies named it.
     repeats: set = field(default_factory=set)  # (number, "same" | "altered" | "ahead")
     logons: list = field(default_factory=list)  # (dialled, logged on, last request, highest answered before)
     errors: list = field(default_factory=list)
@@ -120,7 +171,7 @@ class Record:
     layout: Layout
     step_down_s: float = 0  # How long a leader without a majority may go on.
     accounts: dict = field(default_factory=dict)
-    deposits: dict = field(default_factory=dict)  # By (account, asset).
+    transfers: list = field(default_factory=list)
     poor: tuple = ()  # Accounts that may run out of funds.
     tails: dict = field(default_factory=dict)  # By stream: (time, row).
     tail_exits: list = field(default_factory=list)
@@ -129,14 +180,30 @@ class Record:
     reads: list = field(default_factory=list)
     checkpoints: list = field(default_factory=list)
     trims: list = field(default_factory=list)
-    ledger_progress: dict = field(default_factory=dict)  # By trades stream: (time, highest ID).
-    ledger: dict = field(default_factory=dict)  # By trades stream: its rows.
+    ledger_progress: dict = field(default_factory=dict)  # By trades stream: (time, highest ID in any ledger).
+    ledger_lapses: list = field(default_factory=list)  # (ledger, stream, ID, a lower ID later on the same disk)
+    ledgers: dict = field(default_factory=dict)  # By (ledger, stream): its rows at the end.
+    lost_disks: list = field(default_factory=list)  # (node, "empty" | "old", whether the first trim was done)
+    statements: list = field(default_factory=list)  # The lines that `statement` printed.
+    prints: list = field(default_factory=list)  # Market data's trades: (instrument, taker's side, price, lots, stamp)
+    clearings: list = field(default_factory=list)
+    holds: list = field(default_factory=list)
+    revoked: list = field(default_factory=list)  # (when, way in, what a revoked key was told)
+    greed: list = field(default_factory=list)
+    cuts: list = field(default_factory=list)  # Nobody could call `nodes`, from the start until new trades were posted.
     elections: list = field(default_factory=list)  # (time, node, term)
     faults: list = field(default_factory=list)  # (time, description)
     pauses: list = field(default_factory=list)  # No trader, ledger or Kafka, so no output to time.
     cut_off: list = field(default_factory=list)  # A leader ran, and its followers were frozen.
     forgetful: list = field(default_factory=list)  # `nodes` could not prove their disks, and lacked a majority.
     verify: tuple = ()  # Exit code and output.
+
+    def deposits(self, transfers=None):
+        """What the first so many transfers add up to, by (account, asset). A key counts once."""
+        sums = Counter()
+        for transfer in {transfer.key: transfer for transfer in self.transfers[:transfers]}.values():
+            sums[transfer.account, transfer.asset] += transfer.units * transfer.applied
+        return sums
 
     def read_through(self, stream):
         """The last ID that a checkpoint has read. The audit lets nothing later be trimmed."""

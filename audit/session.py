@@ -1,17 +1,27 @@
-"""One audit from start to end: half of the faults, a checkpoint and a trim, the other half, and a last checkpoint."""
+"""One audit from start to end: some of the faults, a checkpoint and a trim, the others, and a last checkpoint."""
 
 import time
+from datetime import datetime, timedelta, timezone
 
 import topics
 from cluster import Cluster, in_parallel, wait_for
 from faults import Faults
 from fix import FixTrader
 from observers import Observers
+from probes import GREEDY, LEAVER, REVOKED, Probes
 from record import Checkpoint, Trim, Window
-from trader import INSTRUMENTS, Trader
+from trader import Trader
+from treasurer import Treasurer
+from venue import ASSETS, LISTINGS
 
 ACCOUNTS = range(1, 9)
-WEBSOCKET_ACCOUNTS, FIX_ACCOUNTS = (3, 4), (5, 6)
+PROTOCOLS = {3: "websocket", 4: "websocket", 5: "fix", 6: "fix", 7: "binary version 1"}
+SUBSCRIBER = 12
+RICH, POOR = 10**18, {0: 10**6, 1: 5 * 10**5, 2: 5 * 10**7}
+LEDGER_COLUMNS = {
+    "trades": "id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity, time_ms, trade_id,"
+              " taker_side, buyer_request, seller_request",
+    "changes": "id, time_ms, after_trade_id, number, kind, account, asset, units, name"}
 # In election timeouts, which a new cluster fits to its machine.
 STEP_DOWN_TIMEOUTS = 5
 
@@ -22,89 +32,104 @@ class Session:
         self.cluster = Cluster(folder)
         self.observers = Observers(self.cluster, record, options.seed)
         self.traders = []
-        self.faults = Faults(self.cluster, self.observers, self.traders, record, options.seed)
+        self.treasurer = Treasurer(self.cluster, record, ACCOUNTS[:-1], options.seed)
+        self.probes = Probes(self.cluster, record)
+        self.faults = Faults(self.cluster, self.observers, self.traders, self.probes, record, options.seed)
         self.streams = record.layout.streams()
+        self.started = time.time()
 
     def run(self):
         try:
             self._set_up()
-            schedule = self.faults.schedule(self.options.brokers)
-            self._trade_through(schedule[:len(schedule) // 2], paused_since=0)
+            before_trim, after_trim = self.faults.schedule(self.options.brokers, self.options.cuts)
+            self._trade_through(before_trim, paused_since=0)
             paused = time.time()
             self._checkpoint()
             self._trim()
-            self._trade_through(schedule[len(schedule) // 2:], paused)
+            self._trade_through(after_trim, paused)
             self.record.pauses.append(Window(time.time(), float("inf"), "traders"))
-            self._deposit([(ACCOUNTS[0], 0)])  # A resend, which must add nothing.
+            self.treasurer.repeat(self.record.transfers[0])
+            self.probes.try_revoked_keys("at the end")
             self._checkpoint()
             self._close_out()
         finally:
+            self.treasurer.stopping = True
             self._stop_traders()
             self.observers.stop()
             self.cluster.destroy()
 
     def _set_up(self):
         options, record = self.options, self.record
-        self.cluster.create("--port", options.port, "--replicas", options.replicas, "--gateways", 2,
-                            "--instruments", INSTRUMENTS, "--accounts", len(ACCOUNTS),
+        self.cluster.create(lambda: self._consumer("register-consumer"),
+                            "--port", options.port, "--replicas", options.replicas, "--gateways", 2,
+                            "--instruments", 0, "--accounts", SUBSCRIBER,
                             "--oms-groups", options.groups, "--matching-groups", options.groups,
                             *(("--tls",) if options.tls else ()),
                             *(("--kafka", options.kafka) if options.kafka else ()))
         record.step_down_s = STEP_DOWN_TIMEOUTS * self.cluster.election_timeout_s
         record.poor = (ACCOUNTS[-1],)
-        record.deposits = {(account, asset): (100 if account in record.poor else 10**14) * (1 if asset else 1000)
-                           for account in ACCOUNTS for asset in range(INSTRUMENTS + 1)}
-        self._deposit(record.deposits)
-        self._consumer("register-consumer")
+        self._list()
+        in_parallel(lambda deposit: self.treasurer.transfer(f"first-{deposit[0]}-{deposit[1]}", *deposit), [
+            *((account, asset, POOR[asset] if account in record.poor else RICH)
+              for account in ACCOUNTS for asset in ASSETS),
+            *((account, 0, RICH // 1000) for account in (LEAVER, REVOKED, GREEDY))])
         self.traders += in_parallel(self._trader, ACCOUNTS)
-        self.observers.start()
+        self.observers.start(self.cluster.run("key", "trade", SUBSCRIBER).strip())
+        self.treasurer.start()
         for trader in self.traders:
             record.accounts[trader.account] = trader.record
             trader.start()
 
     def _trader(self, account):
         key, rate = self.cluster.run("key", "trade", account).strip(), self.options.rate / len(ACCOUNTS)
-        if account in FIX_ACCOUNTS:
+        if PROTOCOLS.get(account) == "fix":
             return FixTrader(account, key, self.cluster, rate, self.options.seed)
-        protocol = "websocket" if account in WEBSOCKET_ACCOUNTS else "binary"
-        return Trader(account, key, protocol, self.cluster, rate, self.options.seed)
+        return Trader(account, key, PROTOCOLS.get(account, "binary"), self.cluster, rate, self.options.seed)
 
-    def _deposit(self, holdings):
-        in_parallel(lambda holding: self.cluster.run(
-            "deposit", "--account", holding[0], "--asset", holding[1], "--amount", self.record.deposits[holding],
-            "--id", f"audit-{holding[0]}-{holding[1]}"), holdings)
+    def _list(self):
+        in_parallel(lambda asset: self.cluster.run(
+            "add-asset", "--asset", asset, "--symbol", ASSETS[asset][0], "--decimals", ASSETS[asset][1]), ASSETS)
+        for instrument, terms in LISTINGS.items():
+            self.cluster.run("add-instrument", "--instrument", instrument, "--symbol", terms.symbol,
+                             "--base", terms.base, "--quote", terms.quote, "--tick", terms.tick, "--lot", terms.lot,
+                             "--matching-group", self.record.layout.group_of(instrument))
 
     def _consumer(self, verb):
         in_parallel(lambda stream: self.cluster.run(verb, "--stream", stream, "audit"), self.streams)
 
     def _trade_through(self, faults, paused_since):
         self.record.pauses.append(Window(paused_since, time.time(), "traders"))
-        for trader in self.traders:
-            trader.trading = True
+        for client in (*self.traders, self.treasurer):
+            client.trading = True
         self.faults.await_health()
         for fault in faults:
             fault()
             self.faults.await_health()
-        for trader in self.traders:
-            trader.trading = False
+        for client in (*self.traders, self.treasurer):
+            client.trading = False
+        self.treasurer.await_rest()
 
     def _checkpoint(self):
         """Lets everything drain, then reads the balances, and all that is new from every node that holds it."""
         wait_for("every request to be answered", lambda: not any(trader.unanswered() for trader in self.traders))
+        for trader in self.traders:
+            trader.settle()
 
         def drained(status):
             streams, layout = {stream["name"]: stream for stream in status["streams"]}, self.record.layout
             return (all(name in streams and streams[name]["published_id"] == streams[name]["last_id"]
                         == len(self.record.tails[name]) for name in self.streams)
-                    and all(streams[name]["last_id"] == self.observers.posted(name) for name in layout.names("trades"))
+                    and all(self.observers.ledgers_hold(name, streams[name]["last_id"])
+                            for name in layout.names("trades") + layout.names("changes"))
                     and all({"name": group, "committed_id": streams[name]["last_id"]} in streams[name]["consumers"]
                             for name in layout.names("results") for group in layout.names("oms")))
 
-        self.observers.await_status("the streams, their tails and the ledger to drain", drained)
+        self.observers.await_status("the streams, their tails and the ledgers to drain", drained)
         reads = self._read_everywhere(
             lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
         numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
-        self.record.checkpoints.append(Checkpoint(numbers, self.cluster.run("balances").splitlines()[1:], reads))
+        self.record.checkpoints.append(
+            Checkpoint(numbers, self.cluster.run("balances").splitlines()[1:], reads, len(self.record.transfers)))
 
     def _trim(self):
         """Lets the trim take everything so far, then holds it again."""
@@ -129,10 +154,16 @@ class Session:
         self._stop_traders()
         for trader in self.traders:  # Together they would keep each other from sending heartbeats.
             trader.close_out()
-        for group, stream in enumerate(record.layout.names("trades"), 1):
-            record.ledger[stream] = [",".join(map(str, row)) for row in self.cluster.query_ledger(
-                "SELECT id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity"
-                f" FROM trades WHERE oms_group = {group} ORDER BY id")]
+        for name in self.cluster.members("ledger"):
+            for kind, columns in LEDGER_COLUMNS.items():
+                for group, stream in enumerate(record.layout.names(kind), 1):
+                    rows = self.cluster.query_ledger(
+                        name, f"SELECT {columns} FROM {kind} WHERE oms_group = {group} ORDER BY id")
+                    record.ledgers[name, stream] = [",".join(map(str, row)) for row in rows]
+        day = datetime.fromtimestamp(self.started, timezone.utc).date()
+        while day <= datetime.now(timezone.utc).date():
+            record.statements += self.cluster.run("statement", "--date", day).splitlines()[1:]
+            day += timedelta(days=1)
         record.elections = self.cluster.elections()
         if self.options.kafka:
             record.kafka = {stream: topics.read(self.options.kafka, self.cluster.id, stream)

@@ -5,6 +5,7 @@ import socket
 import struct
 
 from cluster import Stuck
+from matcher import GENERATION
 from wire import decode, number_at
 
 FETCH, METADATA, VERSION = 1, 3, 4
@@ -90,10 +91,27 @@ def _values(data, position, count):
 
 def _row(stream, value):
     _, previous, _, message_id, _, length = struct.unpack_from(">BqIqIB", value)
-    fields = decode(value[26:26 + length])
-    if stream.startswith("results"):
-        kind, addressees = fields[0] & 7, {0: 0, 8: 2, 24: 5}[fields[0] & 24]
-        sequence, *rest = fields[1 + addressees:]
-        padding = {1: ["", "", ""], 2: ["", "", ""], 3: ["", "", "", ""]}.get(kind, [])
-        fields = [sequence, ("fill", "cancelled", "reduced", "missed", "fill")[kind], *rest[:3], *padding, *rest[3:]]
+    kind, group = stream.split("-")
+    if kind == "changes":  # Its time, its place among the trades and its number.
+        fields = decode(value[26:] + bytes(1))[:3]
+    elif kind == "trades":
+        *fields, generation, taker_buys, buyers_request, sellers_request = decode(value[26:26 + length])
+        fields += [f"{generation}-{fields[0]}-{fields[1]}", "buy" if taker_buys else "sell", buyers_request,
+                   sellers_request]
+    else:
+        fields = _result(decode(value[26:26 + length]), f"{GENERATION}-{group}-{message_id}")
     return ",".join(map(str, (message_id, previous, *fields)))
+
+
+def _result(fields, trade_id):
+    kind, addressees = fields[0] & 7, {0: 0, 8: 2, 24: 5}[fields[0] & 24]
+    sequence, instrument, account, request, *rest = fields[1 + addressees:]
+    if kind in (0, 4):
+        name, rest = "fill", [*rest, trade_id]
+    elif kind == 3:
+        name, rest = "missed", ["", "", "", "", *rest, ""]
+    elif len(rest) == 4:  # A reduction that goes on with a price and open lots.
+        name, rest = "amended", ["", "", *rest[2:], rest[1], ""]
+    else:
+        name, rest = ("cancelled", "reduced")[kind - 1], ["", "", "", *rest, ""]
+    return [sequence, name, instrument, account, request, *rest]

@@ -9,17 +9,18 @@ import websocket
 import wire
 from links import Closed
 from record import Answer, Report, Request, Trading
+from venue import EVERY, TRADED, UNLISTED
 
-INSTRUMENTS = 3
-SWEPT = 3  # Only sweeps use this instrument.
 RESEND_WINDOW = 64
 UNAFFORDABLE = 10**15
 MAX_UNANSWERED = 2000
-PROTOCOLS = {"binary": wire.Connection, "websocket": websocket.Connection}
-INVALID = ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": INSTRUMENTS + 1})
+PROTOCOLS = {"binary": wire.Connection, "binary version 1": wire.FirstVersion, "websocket": websocket.Connection}
+INVALID = ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": UNLISTED})
 EXTREME = ({"buy": False, "price": 2**63 - 1}, {"buy": False, "price": 2**63 - 2, "quantity": 2**33},
            {"buy": False, "price": 2**32 + 1000}, {"buy": False, "price": 1}, {"buy": True, "price": 2**40},
-           {"buy": True, "price": 1, "quantity": 2**33}, {"buy": True, "price": 2**62, "quantity": 4})
+           {"buy": True, "price": 1, "quantity": 2**33}, {"buy": True, "price": 2**62, "quantity": 4},
+           # These two fit in 64 bits as ticks and lots. As units they wrap round to almost nothing.
+           {"buy": True, "price": 2**64 // 5 + 1, "quantity": 1}, {"buy": False, "quantity": 2**59})
 
 
 class Trader(threading.Thread):
@@ -38,6 +39,9 @@ class Trader(threading.Thread):
 
     def unanswered(self):
         return len(self.record.requests) - len(self.answered)
+
+    def settle(self):
+        """Once everything is answered: completes the record's requests."""
 
     def run(self):
         while not self.stopping:
@@ -109,13 +113,21 @@ class Trader(threading.Thread):
 
     def _create(self):
         draw, requests = self.random, self.record.requests
-        action = draw.choices(wire.ACTIONS, (60, 22, 7, 10, 1))[0] if requests else "new"
-        request = self._draw_order(action, draw.randint(1, SWEPT - 1))
-        if action in ("cancel", "reduce", "replace"):
-            target = draw.choice(requests[-40:])
-            request = request._replace(target=target.number, instrument=min(target.instrument, SWEPT - 1))
-        if action in ("new", "replace") and draw.random() < 0.04:
+        modern = self.record.protocol != "binary version 1"
+        action = draw.choices(wire.ACTIONS, (60, 20, 7, 10, 1, 20 * modern))[0] if requests else "new"
+        request = self._draw_order(action, draw.choice(TRADED))
+        if action == "cancel_all" and modern and draw.random() < 0.4:
+            request = request._replace(instrument=EVERY)
+        if action in ("cancel", "reduce", "replace", "amend"):
+            target = draw.choice(requests[-draw.choice((6, 40)):])
+            if action == "amend":
+                request = self._draw_amend(target)
+            request = request._replace(target=target.target if target.action == "amend" else target.number,
+                                       instrument=target.instrument if target.instrument in TRADED else TRADED[0])
+        if action in ("new", "replace", "amend") and draw.random() < 0.04:
             request = request._replace(**draw.choice(draw.choice((INVALID, EXTREME))))
+        if action == "amend":
+            request = request._replace(buy=False)  # An amend names no side.
         return self._number(request)
 
     def _draw_order(self, action, instrument):
@@ -125,6 +137,13 @@ class Trader(threading.Thread):
         buy = draw.random() < 0.5
         return request._replace(buy=buy, tif=draw.choices(wire.TIFS, (7, 1, 1, 1))[0],
                                 price=1000 + draw.randint(-4, 10) * (-1 if buy else 1), quantity=draw.randint(1, 20))
+
+    def _draw_amend(self, target):
+        """Of a recent order near the touch, so that it often crosses a fill."""
+        draw = self.random
+        same = 990 <= target.price <= 1010 and draw.random() < 0.4
+        return Request(self.account, 0, "amend", target.instrument, False, draw.choices(wire.TIFS, (80, 1, 1, 18))[0],
+                       target.price if same else draw.randint(995, 1005), draw.randint(1, 20))
 
     def _number(self, request):
         self.record.created.append(time.time())
@@ -140,7 +159,7 @@ class Trader(threading.Thread):
             skip = self.random.choice((2, 3, 10**9))  # A near number is soon used, for another request.
             self._repeat([earlier._replace(number=len(self.record.requests) + skip)], how)
         elif earlier.number in self.answered:
-            self._repeat([earlier._replace(instrument=earlier.instrument % INSTRUMENTS + 1)], how)
+            self._repeat([earlier._replace(instrument=earlier.instrument % len(TRADED) + 1)], how)
 
     def _repeat(self, requests, how):
         self.record.repeats.update((request.number, how) for request in requests)
@@ -150,8 +169,8 @@ class Trader(threading.Thread):
         now = time.time()
         if stream_id is not None:
             self.stream_id = stream_id
-        for account, number, body in reports:
-            self.record.reports.append(Report(now, account, number, body))
+        for account, number, body, stamp in reports:
+            self.record.reports.append(Report(now, account, number, body, stamp))
             self.last_report = number or self.last_report
             if number and isinstance(body, Answer):
                 self.answered.add(body.request)

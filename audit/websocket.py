@@ -3,10 +3,10 @@
 import base64
 import json
 import os
-from fractions import Fraction
 
 from links import HEARTBEAT_S, Closed, Link
-from record import Answer, Execution, Misnumbered
+from record import Answer, Execution, Misnumbered, Stamp
+from venue import BY_SYMBOL, EVERY, LISTINGS, decimal, multiple
 
 WHOLE_TEXT = 0x81
 # A mask of zeroes leaves the text as it is.
@@ -15,14 +15,23 @@ LENGTH_BYTES = {126: 2, 127: 8}
 
 
 def encode_request(request):
-    message = {"type": request.action, "request": request.number, "symbol": f"I{request.instrument}"}
+    message = {"type": request.action, "request": request.number}
+    terms = LISTINGS.get(request.instrument, LISTINGS[1]._replace(symbol="UNLISTED"))
+    if request.instrument != EVERY:
+        message["symbol"] = terms.symbol
     if request.action in ("new", "replace"):
-        message.update(side="buy" if request.buy else "sell", tif=request.tif, price=str(request.price))
-    if request.action in ("new", "replace", "reduce"):
-        message["quantity"] = str(request.quantity)
-    if request.action in ("cancel", "reduce", "replace"):
+        message["side"] = "buy" if request.buy else "sell"
+    if request.action in ("new", "replace", "amend"):
+        message.update(tif=request.tif, price=decimal(request.price, terms.tick))
+    if request.action in ("new", "replace", "amend", "reduce"):
+        message["quantity"] = decimal(request.quantity, terms.lot)
+    if request.action in ("cancel", "reduce", "replace", "amend"):
         message["target"] = request.target
     return message
+
+
+def decode_stamp(message):
+    return Stamp(message.get("time_ms", 0), message.get("trade_id", ""))
 
 
 def decode_report(message):
@@ -31,16 +40,18 @@ def decode_report(message):
         return Answer(request, message.get("outcome", kind), message.get("group", 0), message.get("sequence", 0))
     if kind == "misnumbered":
         return Misnumbered(request, message["outcome"], message["last_request"])
-    instrument = int(message["symbol"][1:])
+    instrument = BY_SYMBOL[message["symbol"]]
     if kind == "missed":
         return Execution(kind, request, instrument)
-    buy, price, filled = message["side"] == "buy", int(message["price"]), int(message["filled"])
+    terms, buy = LISTINGS[instrument], message["side"] == "buy"
+    price = multiple(message["price"], terms.tick)
+    lots, still_open, filled = (multiple(message[field], terms.lot) for field in ("quantity", "open", "filled"))
 
     def beat(field):
-        return (price - Fraction(message.get(field, price))) * (1 if buy else -1)
+        return (price - multiple(message.get(field, message["price"]), terms.tick)) * (1 if buy else -1)
 
-    return Execution(kind, request, instrument, buy, price, int(message["quantity"]), int(message["open"]), filled,
-                     round(beat("average_price") * filled), message.get("maker", False), int(beat("fill_price")),
+    return Execution(kind, request, instrument, buy, price, lots, still_open, filled,
+                     round(beat("average_price") * filled), message.get("maker", False), beat("fill_price"),
                      message.get("cause", 0))
 
 
@@ -60,37 +71,37 @@ class Connection(Link):
 
     def log_on(self, client, attempt, take_over, last_report, stream_id):
         """Returns the account's last request, and the stream ID."""
-        self._send({"type": "logon", "key": self.key, "client": client, "attempt": attempt, "take_over": take_over,
+        self.send({"type": "logon", "key": self.key, "client": client, "attempt": attempt, "take_over": take_over,
                     "last_report": last_report, "stream_id": stream_id, "heartbeat_ms": int(HEARTBEAT_S * 1000)})
         while True:
-            message = self._receive(0.1)
+            message = self.receive(0.1)
             if message and message["type"] == "logged_on":
                 self.account = message["account"]
                 return message["last_request"], message["stream_id"]
 
     def send_requests(self, requests):
         for request in requests:
-            self._send(encode_request(request))
+            self.send(encode_request(request))
 
     def receive_reports(self, wait):
-        """The stream ID or None, and the (account, number, body) of each report that has come after one wait."""
+        """The stream ID or None, and the (account, number, body, stamp) of each report that came in one wait."""
         stream_id, reports = None, []
-        while message := self._receive(wait):
+        while message := self.receive(wait):
             stream_id = message.get("stream_id", stream_id)
             if message["type"] != "heartbeat":
-                reports.append((self.account, message.get("report", 0), decode_report(message)))
+                reports.append((self.account, message.get("report", 0), decode_report(message), decode_stamp(message)))
             if not self._frame():
                 break
         return stream_id, reports
 
-    def _send(self, message):
+    def send(self, message):
         text = json.dumps(message).encode()
         length, longer = (len(text), b"") if len(text) < 126 else (126, len(text).to_bytes(2, "big"))
         self.write(bytes([WHOLE_TEXT, MASKED | length]) + longer + MASK + text)
 
-    def _receive(self, wait):
+    def receive(self, wait):
         if self.owes_heartbeat():
-            self._send({"type": "heartbeat"})
+            self.send({"type": "heartbeat"})
         if not self._frame():
             self.transfer(wait)
         if not (bounds := self._frame()):

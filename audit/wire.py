@@ -4,14 +4,16 @@ import hmac
 import os
 
 from links import HEARTBEAT_S, Closed, Link
-from record import Answer, Execution, Misnumbered
+from record import Answer, Execution, Misnumbered, Stamp
 
-REQUESTS, REPORTS, LOGON, LOGGED_ON, CLOSED = 1, 2, 3, 4, 9
-ACTIONS = ("new", "cancel", "reduce", "replace", "cancel_all")
+REQUESTS, REPORTS, LOGON, LOGGED_ON, QUERY, REPLY, CLOSED = 1, 2, 3, 4, 5, 6, 9
+ACTIONS = ("new", "cancel", "reduce", "replace", "cancel_all", "amend")
+EXECUTIONS = {2: "fill", 3: "cancelled", 4: "reduced", 11: "amended"}
 TIFS = ("gtc", "ioc", "fok", "post")
-OUTCOMES = ("accepted", "insufficient_funds", "unknown_instrument", "invalid_price", "invalid_quantity", "cancel_only",
-            "halted", "account_stopped", "rate_limited", "too_many_orders", "overloaded", "too_old", "skips_ahead",
-            "other_content")
+OUTCOMES = {**dict(enumerate((
+    "accepted", "insufficient_funds", "unknown_instrument", "invalid_price", "invalid_quantity", "cancel_only",
+    "halted", "account_stopped", "rate_limited", "too_many_orders", "overloaded", "too_old", "skips_ahead",
+    "other_content"))), 18: "invalid_tif"}
 CAUSES = ("malformed", "not_allowed", "unknown_account", "revoked_key", "superseded", "ahead", "unavailable",
           "slow_reader", "silent")
 
@@ -48,40 +50,50 @@ def decode(data):
 
 def encode_request(request):
     head, rest = ACTIONS.index(request.action), []
-    if request.action in ("new", "replace"):
+    if request.action in ("new", "replace", "amend"):
         head |= TIFS.index(request.tif) << 3 | request.buy << 5
         rest = [request.price, request.quantity]
     if request.action == "reduce":
         rest = [request.quantity]
-    if request.action in ("cancel", "reduce", "replace"):
+    if request.action in ("cancel", "reduce", "replace", "amend"):
         rest.append(request.target)
     return encode(head, request.account, request.number, request.instrument, *rest)
 
 
+def signed(number):
+    return (number + 2**63) % 2**64 - 2**63
+
+
 def decode_report(data):
-    """Returns the account, the report's number or 0, and its body."""
+    """Returns the account, the report's number or 0, its body and its stamp."""
     account, head, number, request, *rest = decode(data)
+    fields = iter(rest)
+    body = decode_body(head, request, fields.__next__)
+    if head & 15 in (6, 7):
+        return account, 0, body, Stamp()
+    return account, number, body, Stamp(next(fields, 0), "-".join(map(str, fields)))
+
+
+def decode_body(head, request, take):
     kind = head & 15
     if kind == 0:
-        return account, number, Answer(request, "accepted", *rest)
+        return Answer(request, "accepted", take(), take())
     if kind == 1:
-        return account, number, Answer(request, OUTCOMES[rest[0]])
+        return Answer(request, OUTCOMES[take()])
     if kind == 5:
-        return account, number, Execution("missed", request, *rest)
+        return Execution("missed", request, take())
     if kind == 6:
-        return account, 0, Answer(request, OUTCOMES[rest[0]], *rest[1:])
+        return Answer(request, OUTCOMES[take()], take(), take())
     if kind == 7:
-        return account, 0, Misnumbered(request, OUTCOMES[rest[0]], rest[1])
-    take = iter(rest).__next__
+        return Misnumbered(request, OUTCOMES[take()], take())
     instrument, price, lots = take(), take(), take()
     still_open = 0 if kind == 3 else take()
-    filled, improvement = (take(), take()) if head & 64 else (0, 0)
+    filled, improvement = (take(), signed(take())) if head & 64 else (0, 0)
     maker = bool(head & 32)
     beat = take() if kind == 2 and not maker else 0
     distance = 0 if kind == 2 else take()
-    return account, number, Execution(("fill", "cancelled", "reduced")[kind - 2], request, instrument, bool(head & 16),
-                                      price, lots, still_open, filled, improvement, maker, beat,
-                                      distance and request + distance - 1)
+    return Execution(EXECUTIONS[kind], request, instrument, bool(head & 16), price, lots, still_open, filled,
+                     improvement, maker, beat, distance and request + distance - 1)
 
 
 def decode_reports(frame):
@@ -97,30 +109,31 @@ def decode_reports(frame):
 
 class Connection(Link):
     """An authenticated connection to a gateway. It sends heartbeats while it is being read."""
-    PORT = "port"
+    PORT, VERSION = "port", 2
 
-    def __init__(self, address, authority, key):
-        super().__init__(address, authority)
+    def __init__(self, address, authority, key, heartbeat_s=HEARTBEAT_S):
+        super().__init__(address, authority, heartbeat_s)
         self.beating = False
+        self.reports_at_logon = None
         name, secret = key.rsplit(":", 1)
-        hello = b"KSTL\1\1" + os.urandom(16) + name.encode()
+        hello = b"KSTL" + bytes([self.VERSION] * 2) + os.urandom(16) + name.encode()
         challenge = self._exchange(hello)
 
-        def signed(kind):
+        def proof(kind):
             return kind + hmac.digest(bytes.fromhex(secret), kind + hello + challenge, "sha256")
 
-        if self._exchange(signed(b"\2")) != signed(b"\3"):
+        if self._exchange(proof(b"\2")) != proof(b"\3"):
             raise ConnectionError("the handshake failed")
 
-    def log_on(self, client, attempt, take_over, last_report, stream_id):
-        """Returns the account's last request, and the stream ID."""
-        self.send(encode(LOGON, 1, client << 24 | attempt, take_over, 1, last_report, stream_id, 0,
-                         int(HEARTBEAT_S * 1000)))
+    def log_on(self, client, attempt, take_over, last_report, stream_id, cancel_on_disconnect=False):
+        """Returns the account's last request, and the stream ID. Without `last_report`, only new reports come."""
+        self.send(encode(LOGON, 1, client << 24 | attempt, take_over, last_report is not None, last_report or 0,
+                         stream_id, cancel_on_disconnect, int(self.heartbeat_s * 1000)))
         self.beating = True
         while True:
             frame = self.receive(0.1)
             if frame and frame[0] == LOGGED_ON:
-                last_request, _, stream_id = decode(frame[1:])
+                last_request, self.reports_at_logon, stream_id = decode(frame[1:])
                 return last_request, stream_id
 
     def send(self, frame):
@@ -131,7 +144,7 @@ class Connection(Link):
             self.send(bytes([REQUESTS]) + b"".join(map(encode_request, requests[start:start + 200])))
 
     def receive_reports(self, wait):
-        """The stream ID or None, and the (account, number, body) of each report that has come after one wait."""
+        """The stream ID or None, and the (account, number, body, stamp) of each report that came in one wait."""
         frame = self.receive(wait)
         if frame and frame[0] != REPORTS:
             raise Closed("unexpected", f"a frame with tag {frame[0]}")
@@ -158,3 +171,8 @@ class Connection(Link):
         while (reply := self.receive(0.1)) is None:
             pass
         return reply
+
+
+class FirstVersion(Connection):
+    """A client that was written for 0.1.0."""
+    VERSION = 1

@@ -1,0 +1,72 @@
+"""Short binary and FIX sessions, for accounts that follow a script."""
+
+import random
+import time
+
+import fix
+import wire
+from cluster import Stuck
+from links import Closed, Link
+from record import Answer, Request
+
+# Long, because a visitor says nothing while a command runs, and silence must not be what ends its session.
+HEARTBEAT_S = 60
+PATIENCE_S = 30
+
+
+class Visitor(wire.Connection):
+    def __init__(self, address, authority, key, cancel_on_disconnect=False):
+        super().__init__(address, authority, key, HEARTBEAT_S)
+        self.account = int(key.split(":")[1])
+        self.last_request, _ = self.log_on(random.getrandbits(40), 1, True, None, 0, cancel_on_disconnect)
+
+    def number(self, action, instrument, **fields):
+        self.last_request += 1
+        return Request(self.account, self.last_request, action, instrument, **fields)
+
+    def ask(self, requests):
+        """Sends requests, and returns their numbers once all are accepted."""
+        self.send_requests(requests)
+        waiting, deadline = {request.number for request in requests}, time.time() + PATIENCE_S
+        while waiting:
+            for _, _, body, _ in self.receive_reports(0.05)[1]:
+                if isinstance(body, Answer) and body.request in waiting:
+                    if body.outcome != "accepted":
+                        raise Stuck(f"account {self.account} was answered {body}")
+                    waiting.remove(body.request)
+            if time.time() > deadline:
+                raise Stuck(f"account {self.account} has no answer to {waiting}")
+        return [request.number for request in requests]
+
+    def await_end(self):
+        """Why the gateway ends the session, if it does."""
+        deadline = time.time() + PATIENCE_S / 3
+        try:
+            while time.time() < deadline:
+                self.receive(0.05)
+        except OSError as error:
+            return getattr(error, "cause", "closed")
+        return "still logged on"
+
+
+class FixVisitor(Link):
+    def __init__(self, address, authority, key, cancel_on_disconnect=False):
+        super().__init__(address, authority, HEARTBEAT_S)
+        self.sent = 0
+        self.call(fix.LOGON, {fix.ENCRYPT_METHOD: 0, fix.HEART_BT_INT: HEARTBEAT_S, fix.RESET: "Y", fix.PASSWORD: key,
+                              **({fix.CANCEL_ON_DISCONNECT: "Y"} if cancel_on_disconnect else {})}, fix.LOGON)
+
+    def call(self, kind, fields, reply):
+        """Sends a message, and returns the first of the type `reply` that has the same ClOrdID or none."""
+        self.sent += 1
+        self.write(fix.encode(kind, self.sent, fields))
+        deadline = time.time() + PATIENCE_S
+        while time.time() < deadline:
+            message = fix.take_message(self)
+            if not message:
+                self.transfer(0.05)
+            elif message[fix.MSG_TYPE] == fix.LOGOUT:
+                raise Closed(message.get(fix.TEXT, "logout").partition(":")[0], "a Logout")
+            elif message[fix.MSG_TYPE] == reply and message.get(fix.CL_ORD_ID) == fields.get(fix.CL_ORD_ID):
+                return message
+        raise Stuck(f"no reply to FIX message {kind}")
