@@ -34,10 +34,14 @@ public final class Candidacy {
         return lostPackets;
     }
 
-    /** Tells the leader, if this node hears one. It goes by this node's own link, and so is a second sign of life. */
+    /**
+     * Tells the leader, if this node hears one. It goes by both links: this node's own makes it a second sign of life,
+     * and the leader's works when nobody can dial the leader.
+     */
     public void report(PeerMessage.Reach reach) {
         if (replica.role() instanceof Follower follower && replica.hasLeader()) {
             replica.peers.tell(follower.leader(), reach);
+            follower.reply(reach);
         }
     }
 

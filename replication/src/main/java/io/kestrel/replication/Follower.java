@@ -44,6 +44,13 @@ final class Follower implements Role {
         return link != null && nowNs - heardNs < replica.settings.electionTimeoutNs() * 3 / 4;
     }
 
+    /** Sends by the leader's link. */
+    void reply(PeerMessage message) {
+        if (link != null) {
+            replica.peers.reply(link, message);
+        }
+    }
+
     void campaignAt(long timeNs) {
         campaignNs = timeNs;
     }
@@ -66,7 +73,7 @@ final class Follower implements Role {
                     new PeerMessage.Ack(
                             store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
             if (ackDue) {
-                replica.peers.reply(link, replica.candidacy.fitness());
+                reply(replica.candidacy.fitness());
             }
             ackDue = false;
         }

@@ -128,6 +128,11 @@ final class Leader implements Role {
             nextHeartbeatNs = nowNs + replica.settings.heartbeatNs();
             followers.values().forEach(follower -> follower.sendHeartbeat(round));
         }
+        if (!endorsed
+                && !replica.agreement.isDisputed()
+                && nowNs - caughtUpNs > 3 * replica.settings.electionTimeoutNs()) {
+            succession.onUnendorsed(nowNs);
+        }
         succession.poll(nowNs);
     }
 

@@ -58,6 +58,13 @@ final class Succession {
                         + " an admitted follower that is keeping up and has room on its disk";
     }
 
+    /** Digests come by the links that followers dial, which a leader can be elected without. */
+    void onUnendorsed(long nowNs) {
+        if (heir == null && replica.candidacy.givingWay.allows(nowNs)) {
+            giveWayTo(follower -> follower.fitness.appliedIndex() >= firstIndex, "nobody confirms this node's state");
+        }
+    }
+
     void poll(long nowNs) {
         if (heir != null && (nowNs - endNs >= 0 || replica.peers.link(heir.name) == null)) {
             replica.platform.log(heir.name + " did not take over");

@@ -70,6 +70,29 @@ class GivingWayTest {
     }
 
     @Test
+    void aMemberWhosePortIsBlockedGivesUpTheElectionThatItWins() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        Replica blocked = scenario.peersOf(leader).get(0);
+        scenario.handOver(blocked);
+        scenario.isolateFromPeers(blocked);
+        scenario.exchange.traders().send(5);
+        scenario.world.runFor(20 * World.MILLIS);
+        scenario.peersOf(blocked).forEach(peer -> peer.host().pause());
+        scenario.waitSeconds(1);
+
+        scenario.world.network().mendAll();
+        scenario.world.network().blockPort(blocked.host());
+        scenario.forgetHistory();
+        scenario.peersOf(blocked).forEach(peer -> peer.host().resume());
+        scenario.awaitLog(blocked, "elected");
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.group("matching-1").leader()).isPresent().get().isNotEqualTo(blocked);
+        scenario.healAndAudit();
+    }
+
+    @Test
     void anOutsideCallerCausesNoElection() {
         var scenario = new Scenario(3);
         Replica leader = scenario.awaitLeader("oms-1");

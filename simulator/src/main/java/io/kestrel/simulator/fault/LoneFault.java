@@ -15,6 +15,7 @@ public enum LoneFault {
     CUT_FROM_ONE_GATEWAY,
     CUT_FROM_THE_READER,
     CUT_FROM_ALL_BUT_ITS_PEERS,
+    BLOCKED_PORT,
     NEARLY_FULL_DISK,
     FULL_DISK,
     TOLD_TO_STOP;
@@ -41,6 +42,7 @@ public enum LoneFault {
             exchange.world().network().cut(others, List.of(host));
         }
         switch (this) {
+            case BLOCKED_PORT -> exchange.world().network().blockPort(host);
             case NEARLY_FULL_DISK -> host.disk().setNearlyFull(true);
             case FULL_DISK -> host.disk().setFull(true);
             case TOLD_TO_STOP -> leader.stop();
@@ -66,7 +68,7 @@ public enum LoneFault {
             case CUT_FROM_ONE_GATEWAY -> exchange.gateways().subList(0, 1);
             case CUT_FROM_THE_READER -> List.of(exchange.settlement().host());
             case CUT_FROM_ALL_BUT_ITS_PEERS -> exchange.world().hosts();
-            case NEARLY_FULL_DISK, FULL_DISK, TOLD_TO_STOP -> List.of();
+            case BLOCKED_PORT, NEARLY_FULL_DISK, FULL_DISK, TOLD_TO_STOP -> List.of();
         };
     }
 }

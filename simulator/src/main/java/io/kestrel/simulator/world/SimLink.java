@@ -58,8 +58,8 @@ public final class SimLink implements Link {
                 remote,
                 identity,
                 new SimProcess.Port(MAX_FRAME_BYTES, listener),
-                new Wire(world, process.host(), remote),
-                new Wire(world, remote, process.host()));
+                new Wire(world, process.host(), remote, remote),
+                new Wire(world, remote, process.host(), remote));
         link.signal(link.out, () -> link.knock(address));
         world.after(CONNECT_TIMEOUT_NS, () -> process.post(link::giveUpIfConnecting));
         return link;

@@ -13,6 +13,7 @@ public final class SimNetwork {
 
     private final World world;
     private final Set<Route> cuts = new HashSet<>();
+    private final Set<Host> blockedPorts = new HashSet<>();
     private long longestDelayNs = 300 * World.MICROS;
     private double hiccupChance;
     private int socketBufferBytes = 64 << 10;
@@ -46,6 +47,17 @@ public final class SimNetwork {
     public void mendAll() {
         world.trace().event("network", "* is whole again");
         cuts.clear();
+        blockedPorts.clear();
+    }
+
+    /** Holds every connection to a host, as a firewall would, until {@link #mendAll}. Those that it dials still work. */
+    public void blockPort(Host host) {
+        host.note("has its port blocked");
+        blockedPorts.add(host);
+    }
+
+    boolean isPortBlocked(Host host) {
+        return !blockedPorts.isEmpty() && blockedPorts.contains(host);
     }
 
     public boolean isCut(Host from, Host to) {

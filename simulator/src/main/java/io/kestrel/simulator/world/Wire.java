@@ -11,6 +11,7 @@ final class Wire {
     private final World world;
     private final Host from;
     private final Host to;
+    private final Host server;
     private final ArrayDeque<Packet> packets = new ArrayDeque<>();
     private final Runnable pump = this::pump;
     private boolean pumping;
@@ -19,10 +20,11 @@ final class Wire {
     private long stalledUntilNs;
     private long undeliveredBytes;
 
-    Wire(World world, Host from, Host to) {
+    Wire(World world, Host from, Host to, Host server) {
         this.world = world;
         this.from = from;
         this.to = to;
+        this.server = server;
     }
 
     void carry(long delayNs, int bytes, Runnable arrival) {
@@ -64,6 +66,7 @@ final class Wire {
         if (world.nowNs() < stalledUntilNs
                 || readsPaused
                 || to.isPaused()
+                || world.network().isPortBlocked(server)
                 || world.network().isCut(from, to)) {
             world.after(world.random().nextLong(World.MILLIS, LONGEST_RETRY_NS), pump);
             return;
