@@ -45,3 +45,4 @@ neither group elects another, and a stream goes only from leader to leader. Noth
 stream.
 Handing over blindly would disturb a healthy group whenever some other group is dead. So `node/Detour` now asks the
 leader's own followers, whose standby links show whether they hear the other leader, and hands over only to one that does.
+It has since been [made quicker, and taught to hear callers](leadership.md#cuts).
