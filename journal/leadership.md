@@ -70,6 +70,7 @@ Two mistakes survived the first tests:
 
 - Callers also complained on the silent link. TCP delivered that seconds after the cut healed, and the old leader, now a
   follower, reported it against its successor. Five of seven cuts on real machines caused a second, needless election.
+  The cuts in the docs' table were timed before this was mended; the needless elections cost under 0.1 s.
 - Followers reported by the link that they dial. With the leader's port blocked, that is the one that fails, while
   replication goes on over the links that the leader dialled. The simulator cut only hosts, and now blocks ports too. That
   also showed that such a node could win an election and wait for digests for good.
