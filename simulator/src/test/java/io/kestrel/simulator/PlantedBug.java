@@ -49,8 +49,8 @@ enum PlantedBug {
             () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
     DIVERGED_NODE_LEADS(
             "replication/Leader",
-            "endorsed && !replica.agreement.isDisputed()",
-            "replica.applier.appliedIndex() >= firstIndex",
+            "return endorsed && !replica.agreement.isDisputed()",
+            "return replica.applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
     UNCOMPARED_STATE_LEADS(
             "replication/Leader",
