@@ -73,6 +73,11 @@ final class AmendDesk {
         if (amends.countFor(record) >= Amends.MAX_FOR_ORDER) {
             return Outcome.RATE_LIMITED;
         }
+        // Reports state the fills' cost against the order's price, so even a sell's price times its lots must fit.
+        boolean moves = request.price != amends.priceAfterAll(record);
+        if (moves && !OpenOrders.buys(record) && request.price > Long.MAX_VALUE / request.quantity) {
+            return Outcome.INVALID_PRICE;
+        }
         long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);
         if (!state.capacities.admits(Capacity.PENDING_AMENDS, held, amends.count())) {
             return Outcome.OVERLOADED;

@@ -54,6 +54,22 @@ class AmendTest {
     }
 
     @Test
+    void aSellCannotMoveToAPriceAtWhichItsAverageWouldBeLost() {
+        exchange.startRules2();
+        long order = taker.sell(1, 100, 10);
+        maker.buy(1, 100, 4);
+        taker.amend(order, Long.MAX_VALUE, 10);
+        taker.amend(order, Long.MAX_VALUE / 10, 10);
+        taker.amend(order, 101, 10);
+        exchange.drain();
+
+        assertThat(taker.refusals()).containsExactly(Outcome.INVALID_PRICE);
+        assertThat(taker.reports(Kind.AMENDED))
+                .map(report -> report.orderPrice + report.improvement / report.filled)
+                .containsExactly(100L, 100L);
+    }
+
+    @Test
     void aTradersOwnTotalBeforeIsIgnored() {
         exchange.startRules2();
         long order = maker.buy(1, 10, 10);

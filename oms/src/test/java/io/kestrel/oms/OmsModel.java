@@ -309,6 +309,14 @@ final class OmsModel {
         } else if (account.stopped) {
             return Outcome.ACCOUNT_STOPPED;
         }
+        if (target.filter(order -> !order.request.buy && order.lastVersion().price != request.price)
+                        .isPresent()
+                && BigInteger.valueOf(request.price)
+                                .multiply(BigInteger.valueOf(request.quantity))
+                                .bitLength()
+                        > 63) {
+            return Outcome.INVALID_PRICE;
+        }
         boolean funded = amends
                 ? target.map(order -> canAmend(order, request)).orElse(true)
                 : entry.frozen().compareTo(available(request.account, entry.asset())) <= 0;
