@@ -59,11 +59,11 @@ class AmendTest {
         long order = taker.sell(1, 100, 10);
         maker.buy(1, 100, 4);
         taker.amend(order, Long.MAX_VALUE, 10);
+        assertThat(taker.refusals()).containsExactly(Outcome.INVALID_PRICE);
         taker.amend(order, Long.MAX_VALUE / 10, 10);
         taker.amend(order, 101, 10);
         exchange.drain();
 
-        assertThat(taker.refusals()).containsExactly(Outcome.INVALID_PRICE);
         assertThat(taker.reports(Kind.AMENDED))
                 .map(report -> report.orderPrice + report.improvement / report.filled)
                 .containsExactly(100L, 100L);
