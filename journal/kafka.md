@@ -69,7 +69,7 @@ not: the aim was a quarter of 0.1.0's p99, and the medians give 0.34 on cold bro
 never touches Kafka, has a p99 of 13 to 19 ms on that disk, and a quarter would be 16 ms.
 
 A broker handles one request of a connection at a time, so we send a second batch ahead only when it is full. Batches start at
-16 KiB and double while the link keeps up. Through 8 Mbit/s, 295,000 results then arrived in under 22 s, each written once.
+16 KiB and double while the link keeps up. Through 8 Mbit/s, about 290,000 results then arrived in under 22 s, each written once.
 
 Single runs on warm brokers, p99 in ms, against 21.1 unchanged:
 
