@@ -13,7 +13,6 @@ from matcher import Matcher
 from record import Answer, Execution, Misnumbered
 from trader import RESEND_WINDOW, UNAFFORDABLE
 from venue import EVERY, LISTINGS, UNLISTED
-from wire import signed
 
 RESUME_S = 5
 TRIM_S = 15
@@ -56,9 +55,9 @@ def fill_price(execution):
     return execution.price + (-execution.beat if execution.buy else execution.beat)
 
 
-def in_binary(body):
-    """The binary protocol has 64 bits for an improvement."""
-    return body._replace(improvement=signed(body.improvement)) if isinstance(body, Execution) else body
+def but_average(body):
+    """The average price has a check of its own."""
+    return body._replace(improvement=0) if isinstance(body, Execution) else body
 
 
 class Checks:
@@ -299,18 +298,18 @@ class Checks:
             executions = numbered(reports, Execution)
             for group in range(1, self.record.layout.groups + 1):
                 require_same(f"executions of account {account} in matching-{group}",
-                             [report.body for report in executions
+                             [but_average(report.body) for report in executions
                               if self.record.layout.group_of(report.body.instrument) == group],
-                             [body if trading.protocol == "websocket" else in_binary(body)
-                              for body, _ in self.matcher.executions[account, group]])
+                             [but_average(body) for body, _ in self.matcher.executions[account, group]])
             for report in executions:
                 cause = report.body.cause
                 if cause and trading.requests[cause - 1].instrument == EVERY:  # Its answer waits for every group.
                     cause = 0
                 require(self.answers[account, max(report.body.request, cause)].number < report.number,
                         "an execution came before its answer", report)
-            require_same(f"reports of account {account}, read again", [report[1:4] for report in trading.replayed],
-                         [(*report[1:3], in_binary(report.body)) for report in reports])
+            require_same(f"reports of account {account}, read again",
+                         [(*report[1:3], but_average(report.body)) for report in trading.replayed],
+                         [(*report[1:3], but_average(report.body)) for report in reports])
         logons = sum(len(trading.logons) for trading in self.record.accounts.values())
         return (", ".join(f"{count:,} {protocol}" for protocol, count in totals.items())
                 + f" reports over {logons} logons, and the same again in binary from report 1")

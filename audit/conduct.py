@@ -50,7 +50,7 @@ def amend_keeps_its_total(checks):
 
 def amend_freezes_what_it_lacks(checks):
     """7  An amended order's lots are held at the highest price that could fill them"""
-    if checks.record.kafka:
+    if checks.record.kafka and not checks.record.holds:
         return "not tried, since it needs the built-in bus to be away"
     require(checks.record.holds, "no order was amended without a bus")
     for hold in checks.record.holds:

@@ -3,6 +3,7 @@
 import csv
 from collections import Counter
 from datetime import datetime, timezone
+from itertools import product
 
 from checks import numbered, require, require_same
 from record import Answer, Execution, Stamp
@@ -127,4 +128,18 @@ def one_time_and_id(checks):
     return f"{count:,} executions and {len(record.prints):,} trades of market data agree with the streams"
 
 
-ALL = (exact_legs, statements_equal_balances, transfers_once, one_disk_loses_nothing, one_time_and_id)
+def averages_exact(checks):
+    """-  An order's average price is that of its fills, whatever it is amended to"""
+    count = 0
+    for account, trading in checks.record.accounts.items():
+        for reports, group in product((trading.reports, trading.replayed), range(1, checks.record.layout.groups + 1)):
+            seen = [report.body for report in numbered(reports, Execution)
+                    if checks.record.layout.group_of(report.body.instrument) == group]
+            require_same(f"executions of account {account}", seen,
+                         [body for body, _ in checks.matcher.executions[account, group]])
+        count += sum(report.body.kind == "amended" and report.body.filled > 0
+                     for report in numbered(trading.reports, Execution))
+    return f"{count:,} amends of orders that had traded"
+
+
+ALL = (exact_legs, averages_exact, statements_equal_balances, transfers_once, one_disk_loses_nothing, one_time_and_id)

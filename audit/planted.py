@@ -6,7 +6,7 @@ import conduct
 import money
 from checks import Breach, Checks, numbered
 from layout import CHANGES, RESULTS, TRADES, matching_group
-from record import Answer, Execution
+from record import Answer, Execution, Hold, Window
 from trader import UNAFFORDABLE
 from venue import EVERY, PROBED
 
@@ -284,7 +284,17 @@ def fix_fills_past_order_qty(record):
 
 
 def amend_freezes_only_its_new_terms(record):
-    return with_first(record, "holds", frozen=record.holds[0].frozen * 2 // 3), conduct.amend_freezes_what_it_lacks
+    return replace(record, holds=[Hold(1, [(100, 10), (50, 20)], 50 * 20 * 10)]), conduct.amend_freezes_what_it_lacks
+
+
+def amend_changes_the_average(record):
+    report = next(report for report in numbered(record.accounts[1].reports, Execution)
+                  if report.body.kind == "amended" and report.body.improvement)
+    return with_report(record, report, body=report.body._replace(improvement=0)), money.averages_exact
+
+
+def cut_stops_the_output(record):
+    return replace(record, cuts=[Window(0, 6, "oms-1")]), conduct.unreachable_leader_gives_way
 
 
 def cancel_all_leaves_an_order(record):
@@ -334,7 +344,8 @@ ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_
        fix_average_has_too_many_digits, market_data_gives_another_time, old_client_is_sent_a_time,
        amend_forgets_the_fills, fix_fills_past_order_qty, amend_freezes_only_its_new_terms, cancel_all_leaves_an_order,
        disconnect_leaves_an_order, disconnects_cancel_is_not_published, revoked_key_logs_on,
-       greedy_key_takes_the_whole_table, bystander_waits_for_the_flood)
+       greedy_key_takes_the_whole_table, bystander_waits_for_the_flood, amend_changes_the_average,
+       cut_stops_the_output)
 
 
 def missed(clean, breached):

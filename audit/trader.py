@@ -8,7 +8,7 @@ from collections import deque
 import websocket
 import wire
 from links import Closed
-from record import Answer, Report, Request, Trading
+from record import Answer, Execution, Report, Request, Trading
 from venue import EVERY, TRADED, UNLISTED
 
 RESEND_WINDOW = 64
@@ -38,7 +38,7 @@ class Trader(threading.Thread):
         self.connection = None
 
     def unanswered(self):
-        return len(self.record.requests) - len(self.answered)
+        return len(self.orders) + len(self.record.requests) - len(self.answered)
 
     def settle(self):
         """Once everything is answered: completes the record's requests."""
@@ -175,6 +175,14 @@ class Trader(threading.Thread):
             if number and isinstance(body, Answer):
                 self.answered.add(body.request)
                 self.highest_answered = max(self.highest_answered, body.request)
+            if isinstance(body, Execution) and body.kind == "fill" and body.open and not body.buy:
+                self._maybe_park(body)
+
+    def _maybe_park(self, fill):
+        """Moves a sell that has traded to the highest price, which is as far from its average as it can be."""
+        if self.trading and self.record.protocol != "binary version 1" and self.random.random() < 0.02:
+            self.orders.append(Request(self.account, 0, "amend", fill.instrument, price=2**63 - 1,
+                                       quantity=fill.open + fill.filled, target=fill.request))
 
     @staticmethod
     def _collect(connection, count, numbered, seconds=20):
