@@ -19,6 +19,7 @@ from record import Read
 
 KESTREL = Path(__file__).resolve().parent.parent / "kestrel"
 HOST = "127.0.0.1"
+PATIENCE_S = 45
 # Small enough that two minutes bring snapshots, new segments, reads from disk and, also with Kafka, a trim.
 TUNING = {"log_segment_bytes": 1 << 21, "snapshot_every_bytes": 1 << 19, "stream_segment_bytes": 1 << 16,
           "ring_bytes": 1 << 18, "trim_margin_ms": 5000}
@@ -28,7 +29,7 @@ class Stuck(Exception):
     """The cluster did not do something that the audit needs in order to go on."""
 
 
-def wait_for(what, condition, seconds=45):
+def wait_for(what, condition, seconds=PATIENCE_S):
     deadline = time.time() + seconds
     while not (value := condition()):
         if time.time() > deadline:
@@ -167,11 +168,19 @@ class Cluster:
                 self.data(name).mkdir()
 
     @contextmanager
-    def unreachable(self, name):
-        """Drops every packet of the connections made to a node. Only for the audit's own network namespace."""
+    def unreachable(self, name, spared):
+        """Drops the packets of all connections to a node, but for those that `spared` nodes have open.
+
+        Only for the audit's own network namespace.
+        """
         port = self.nodes[name]["address"].rpartition(":")[2]
+        sockets = subprocess.run(["ss", "-Htnp", f"dport = :{port}"], capture_output=True, text=True, check=True).stdout
+        pids = {str(self.nodes[node]["pid"]) for node in spared}
+        kept = [source for source, pid in re.findall(r":(\d+) +\S+ +users:.*?pid=(\d+)", sockets) if pid in pids]
+        rules = [*(f"tcp {end} {source} accept" for source in kept for end in ("sport", "dport")),
+                 f"tcp dport {port} drop", f"tcp sport {port} drop"]
         subprocess.run(["nft", "table ip audit { chain cut { type filter hook input priority 0; "
-                               f"tcp dport {port} drop; tcp sport {port} drop; }}; }}"], check=True)
+                               f"{'; '.join(rules)}; }}; }}"], check=True)
         try:
             yield
         finally:

@@ -138,10 +138,9 @@ def greedy_key_gets_its_share(checks):
 
 def unreachable_leader_gives_way(checks):
     """3  A leader that others cannot call does not stop the output"""
-    for cut in checks.record.cuts:
-        require(cut.end - cut.start <= RESUME_S, f"new trades were posted after {cut.end - cut.start:.1f} s", cut)
-    waits = (f"{cut.group} {cut.end - cut.start:.1f} s" for cut in checks.record.cuts)
-    return ", ".join(waits) or "not tried without --cuts"
+    waits = ", ".join(f"{cut.group} {cut.end - cut.start:.1f} s" for cut in checks.record.cuts)
+    require(all(cut.end - cut.start <= RESUME_S for cut in checks.record.cuts), "new trades came late or never", waits)
+    return waits or "not tried without --cuts"
 
 
 ALL = (amend_keeps_its_total, amend_freezes_what_it_lacks, cancel_all_takes_everything, disconnects_cancel,

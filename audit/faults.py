@@ -4,15 +4,17 @@ import os
 import random
 import signal
 import time
+from contextlib import suppress
 from functools import partial
 
-from cluster import Stuck, in_parallel, wait_for
+from cluster import PATIENCE_S, Stuck, in_parallel, wait_for
 from layout import matching_group, output
 from record import Request, Window
 from venue import SWEPT
 
 # Several times what a node matches or settles in one turn.
 SWEPT_ORDERS = 20_000
+LONGEST_CUT_S = 15
 
 
 class Faults:
@@ -33,7 +35,7 @@ class Faults:
             partial(self.freeze_leaders, groups),
             *(partial(self.cut_off_leader, group) for group in groups),
             partial(self.stop_leaders, groups),
-            *(partial(self.hide_leader, group) for group in groups if cuts),
+            *(partial(self.hide_leader, group, peers) for group in groups for peers in (False, True) if cuts),
             self.disconnect,
             self.flood,
             partial(self.old_disk, dealt[1]),
@@ -87,12 +89,15 @@ class Faults:
             self.cluster.start([self.leaders[group]])
             self.await_health()
 
-    def hide_leader(self, group):
-        self._announce(f"drop every connection to the leader of {group}, but not those that it made")
-        with self.cluster.unreachable(self.leaders[group]):
+    def hide_leader(self, group, from_peers):
+        """The connections that it makes itself go on working."""
+        what = f"{group} from {'everyone' if from_peers else 'all but its followers'}"
+        self._announce(f"drop the connections to the leader of {what}")
+        with self.cluster.unreachable(self.leaders[group], () if from_peers else self._followers(group)):
             start = time.time()
-            self._await_trades()
-            self.record.cuts.append(Window(start, time.time(), group, (self.leaders[group],)))
+            with suppress(Stuck):  # The cut's length then shows it.
+                self._await_trades(LONGEST_CUT_S)
+            self.record.cuts.append(Window(start, time.time(), what, (self.leaders[group],)))
 
     def cut_off_leader(self, group):
         self._announce(f"freeze every follower of {group}")
@@ -271,14 +276,14 @@ class Faults:
         self.random.shuffle(followers)
         return followers
 
-    def _await_trades(self):
+    def _await_trades(self, seconds=PATIENCE_S):
         """Waits until trades that did not exist yet are in the ledger, so every group has committed something new."""
         time.sleep(0.2)
         tails, layout = self.record.tails, self.record.layout
         goals = {stream: len(tails[stream]) + 50 for stream in layout.names("trades")}
         wait_for("new trades to reach the ledger", lambda: all(
             len({matching_group(row) for _, row in tails[stream][goal - 1:self.observers.posted(stream)]})
-            == layout.groups for stream, goal in goals.items()))
+            == layout.groups for stream, goal in goals.items()), seconds)
 
     def _announce(self, description):
         self.record.faults.append((time.time(), description))
