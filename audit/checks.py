@@ -427,7 +427,10 @@ class Checks:
         if request.action == "amend":
             if request.tif in ("ioc", "fok"):
                 return {"invalid_tif"}
-            # One that cannot be paid for is still accepted if its order has closed.
+            # One that would be refused is still accepted if its order has closed.
+            if request.price * request.quantity >= 2**63:
+                buys = self.record.accounts[request.account].requests[request.target - 1].buy
+                return either if buys else either | {"invalid_price"}
             dear = request.price * request.quantity >= 2**50
             return either if dear or request.account in self.record.poor else {"accepted"}
         cost = LISTINGS[request.instrument].funds(request.buy, request.price, request.quantity)[1]

@@ -156,6 +156,7 @@ class Faults:
         maker, taker = self.traders[:2]
         group = f"{kind}-{self.record.layout.group_of(SWEPT if kind == 'matching' else maker.account)}"
         self._announce(f"sweep {SWEPT_ORDERS:,} orders, and kill -9 the leader of {group} as it does so")
+        maker.awaits_sweep = True
         goal = len(maker.record.requests) + SWEPT_ORDERS
         maker.orders.extend([Request(maker.account, 0, "new", SWEPT, price=1 + self.random.getrandbits(34), quantity=1)
                              for _ in range(SWEPT_ORDERS)])
@@ -165,6 +166,7 @@ class Faults:
         self.cluster.kill([self.leaders[group]])
         maker.orders.append(Request(maker.account, 0, "cancel_all", SWEPT))
         self._await_trades()
+        maker.awaits_sweep = False
         self.cluster.start([self.leaders[group]])
 
     def lose_gateways(self):

@@ -31,7 +31,7 @@ class Trader(threading.Thread):
         self.record = Trading(protocol)
         self.orders = deque()  # Requests that the audit wants sent next, still without their numbers.
         self.hang_up = 0
-        self.trading = self.stopping = False
+        self.trading = self.stopping = self.awaits_sweep = False
         self.client, self.attempt = self.random.getrandbits(40), 0
         self.last_report = self.stream_id = 0
         self.answered, self.highest_answered = set(), 0
@@ -116,7 +116,7 @@ class Trader(threading.Thread):
         modern = self.record.protocol != "binary version 1"
         action = draw.choices(wire.ACTIONS, (60, 20, 7, 10, 1, 20 * modern))[0] if requests else "new"
         request = self._draw_order(action, draw.choice(TRADED))
-        if action == "cancel_all" and modern and draw.random() < 0.4:
+        if action == "cancel_all" and modern and not self.awaits_sweep and draw.random() < 0.4:
             request = request._replace(instrument=EVERY)
         if action in ("cancel", "reduce", "replace", "amend"):
             target = draw.choice(requests[-draw.choice((6, 40)):])
@@ -179,10 +179,11 @@ class Trader(threading.Thread):
                 self._maybe_park(body)
 
     def _maybe_park(self, fill):
-        """Moves a sell that has traded to the highest price, which is as far from its average as it can be."""
+        """Moves a sell that has traded as far from its average as an amend may, or one tick farther."""
         if self.trading and self.record.protocol != "binary version 1" and self.random.random() < 0.02:
-            self.orders.append(Request(self.account, 0, "amend", fill.instrument, price=2**63 - 1,
-                                       quantity=fill.open + fill.filled, target=fill.request))
+            total = fill.open + fill.filled
+            self.orders.append(Request(self.account, 0, "amend", fill.instrument, quantity=total, target=fill.request,
+                                       price=(2**63 - 1) // total + self.random.randint(0, 1)))
 
     @staticmethod
     def _collect(connection, count, numbered, seconds=20):
