@@ -18,7 +18,7 @@ public final class BareBooks {
             batch,
             queues,
             ruleBook,
-            new Ticker(memory, queues, new MemoryOutbox(), MemoryOutbox::new),
+            new Ticker(memory, queues, ruleBook, new MemoryOutbox(), MemoryOutbox::new),
             this::consume);
     private long sequence;
     private long results;

@@ -60,7 +60,7 @@ public final class MatchingMachine implements Machine {
         this.outboxes = outboxes;
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
-        ticker = new Ticker(memory, queues, results, () -> outboxes.named(Streams.book(group)));
+        ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
         matcher = new Matcher(memory, batch, queues, ruleBook, ticker, addresser::write);
     }
 

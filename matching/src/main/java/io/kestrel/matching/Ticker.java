@@ -17,11 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the changes of watched books to the group's book stream, and reads their levels a page at a time. */
 final class Ticker {
+    /**
+     * A lease runs in two halves, and the second starts only when a request finds the first over. So a step forward of
+     * the log's time leaves a watcher time to renew.
+     */
+    private static final long HALF_LEASE_MS = BookCall.Watch.LEASE_MS / 2;
+
     private final Queues queues;
     private final Levels levels;
     private final Outbox results;
     private final Supplier<Outbox> stream;
-    /** For each book, the log's time at which its watch runs out, or zero. */
+    private final RuleBook ruleBook;
+
+    /** For each book, the log's time at which its watch is due, or zero. Negative in the second half of its lease. */
     private final LongArray watchedUntilMs;
 
     private final BookChange change = new BookChange();
@@ -29,7 +37,8 @@ final class Ticker {
     private long timeMs;
 
     /** The stream is not made until a book is watched. */
-    Ticker(Memory memory, Queues queues, Outbox results, Supplier<Outbox> stream) {
+    Ticker(Memory memory, Queues queues, RuleBook ruleBook, Outbox results, Supplier<Outbox> stream) {
+        this.ruleBook = ruleBook;
         this.results = results;
         this.queues = queues;
         levels = new Levels(queues);
@@ -58,7 +67,7 @@ final class Ticker {
     BookCall.Page watch(int instrument, long timeMs) {
         int book = queues.books.book(instrument);
         watchedUntilMs.grow(book + 1);
-        watchedUntilMs.set(book, timeMs + BookCall.Watch.LEASE_MS);
+        watchedUntilMs.set(book, timeMs + (ruleBook.isFirst() ? BookCall.Watch.LEASE_MS : HALF_LEASE_MS));
         return page(List.of(), false);
     }
 
@@ -75,7 +84,17 @@ final class Ticker {
 
     private boolean isStillWatched(int book, int instrument) {
         change.instrument = instrument;
-        if (timeMs <= watchedUntilMs.get(book)) {
+        long due = watchedUntilMs.get(book);
+        long leftMs = Math.abs(due) - timeMs;
+        if (leftMs >= 0) {
+            if (leftMs > BookCall.Watch.LEASE_MS) {
+                // The log's time has stepped back.
+                watchedUntilMs.set(book, Long.signum(due) * (timeMs + HALF_LEASE_MS));
+            }
+            return true;
+        }
+        if (due > 0 && !ruleBook.isFirst()) {
+            watchedUntilMs.set(book, -(timeMs + HALF_LEASE_MS));
             return true;
         }
         watchedUntilMs.set(book, 0);

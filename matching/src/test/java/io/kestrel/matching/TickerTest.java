@@ -25,6 +25,7 @@ class TickerTest {
     private Venue venue = new Venue();
     private final Deque<BookChange> unread = new ArrayDeque<>();
     private long readId;
+    private int requests;
 
     @BeforeTry
     void open() {
@@ -96,11 +97,34 @@ class TickerTest {
     @Example
     void aWatchThatIsNotRenewedEndsWithOneNotice() {
         watch(1, 1000);
-        for (int late = 0; late < 3; late++) {
-            venue.machine.onBlock(
-                    "orders-1-1", Venue.block(List.of(bid(late + 1))), 1000 + BookCall.Watch.LEASE_MS + late);
+        assertThat(secondsUntilLapse(1000)).isBetween(180, 182);
+    }
+
+    @Example
+    void aWatchOfTheFirstRulesEndsAtItsDeadline() {
+        venue = new Venue(1);
+        watch(1, 1000);
+        assertThat(secondsUntilLapse(1000 + BookCall.Watch.LEASE_MS)).isEqualTo(1);
+    }
+
+    @Example
+    void aStepOfTimeLeavesAWatcherTimeToRenewAndNoWatchForGood() {
+        long yearMs = 365L * 86_400_000;
+        watch(1, yearMs);
+        assertThat(secondsUntilLapse(2 * yearMs)).isBetween(61, 182);
+        watch(1, 2 * yearMs);
+        assertThat(secondsUntilLapse(yearMs)).isBetween(61, 182);
+    }
+
+    /** Adds an order each second for five minutes. */
+    private int secondsUntilLapse(long fromMs) {
+        for (int second = 0; second < 300; second++) {
+            venue.machine.onBlock("orders-1-1", Venue.block(List.of(bid(++requests))), fromMs + second * 1000L);
         }
-        assertThat(changes()).map(change -> change.kind).containsExactly(BookChange.Kind.ADDED, BookChange.Kind.LAPSED);
+        List<BookChange.Kind> kinds =
+                changes().stream().map(change -> change.kind).toList();
+        assertThat(kinds).containsOnlyOnce(BookChange.Kind.LAPSED).endsWith(BookChange.Kind.LAPSED);
+        return kinds.size() - 1;
     }
 
     @Example

@@ -25,6 +25,7 @@ final class TransferKeys {
 
     static final int ROW_BYTES = 64;
     private static final int MAX_UNDER_FIRST_RULES = 10_000_000;
+    private static final int PREMATURE_SHARE = 32;
     private static final int MAX_CHARS = 128;
     private static final char UNDECODED = '\uFFFD';
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
@@ -43,6 +44,12 @@ final class TransferKeys {
 
     private final ForgottenKeys forgotten;
 
+    /**
+     * Keys that were refused for a time of issue in the future, with that time. It may have come when they are forgotten,
+     * as it does at once when slow clocks are mended, and they must not pass for new then.
+     */
+    private final ForgottenKeys premature;
+
     TransferKeys(OmsState state) {
         this.state = state;
         keys = new Table(state.memory, 2);
@@ -50,6 +57,7 @@ final class TransferKeys {
         uses = later.array(0);
         hand = later.array(1);
         forgotten = new ForgottenKeys(later);
+        premature = new ForgottenKeys(later);
     }
 
     /** The reply that a transfer with this key and content has had, if any. */
@@ -93,7 +101,12 @@ final class TransferKeys {
         int row = insert(key, transfer);
         uses.grow(row + 1);
         uses.set(row, -timeMs);
-        refuseIf(transfer.issuedMs() > timeMs + SKEW_MS, "the key's time of issue is in the future");
+        boolean early = transfer.issuedMs() > timeMs + SKEW_MS;
+        if (early) {
+            premature.add(
+                    key, transfer.issuedMs(), RecordShare.FORGOTTEN_KEYS.bytes(state.capacities) / PREMATURE_SHARE);
+        }
+        refuseIf(early, "the key's time of issue is in the future");
         checks.run();
         uses.set(row, timeMs);
     }
@@ -110,8 +123,10 @@ final class TransferKeys {
                 storedReply(garbled).filter(OmsReply.Done.class::isInstance).isPresent(),
                 "0.1.0 applied the same movements under a key that may be this one, with its non-ASCII characters lost; "
                         + "look it up in the audit trail, and if it was another transfer, use another key");
-        boolean recent =
-                transfer.issuedMs() > forgotten.latestUseMs() + SKEW_MS && transfer.issuedMs() <= timeMs + SKEW_MS;
+        boolean recent = transfer.issuedMs() > forgotten.latestUseMs() + SKEW_MS
+                && transfer.issuedMs() <= timeMs + SKEW_MS
+                && (transfer.issuedMs() > premature.latestUseMs()
+                        || !premature.mayHold(Fingerprint.of(transfer.key())));
         refuseIf(
                 !recent
                         && (forgotten.mayHold(Fingerprint.of(transfer.key()))

@@ -20,11 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfer keys, the audit trail, revocations and listings when their room runs out. */
 class RecordsTest {
     private static final int ROOM_BYTES = 64_000;
     private static final int KEYS = ROOM_BYTES / 5 / TransferKeys.ROW_BYTES;
+    private static final long YEAR_MS = 365L * 86_400_000;
     private static final OmsReply DONE = new OmsReply.Done(false);
     private static final OmsReply REPEATED = new OmsReply.Done(true);
 
@@ -71,6 +74,26 @@ class RecordsTest {
                 .containsAnyOf("future", "long ago");
         assertThat(cash()).isEqualTo(sent.size());
         assertThat(oms.machine.alarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+    void aStepOfTimeAndItsReturnGiveNoTransferASecondChance(long errorMs) {
+        upgrade();
+        List<Transfer> sent = new ArrayList<>();
+        long trueMs = 2 * YEAR_MS;
+        for (long offsetMs : new long[] {0, errorMs, 0}) {
+            for (int at = 0; at < KEYS; at++) {
+                trueMs += 1_000;
+                oms.timeMs = trueMs + offsetMs;
+                sent.add(deposit("key " + sent.size(), at % 3 == 0 ? 0 : trueMs));
+                oms.change(sent.get(sent.size() - 1));
+                if (at % 50 == 0) {
+                    sent.forEach(copy -> assertThat(oms.change(copy)).isNotEqualTo(DONE));
+                }
+            }
+        }
+        oms.apply(deposit("new", trueMs));
     }
 
     @Test

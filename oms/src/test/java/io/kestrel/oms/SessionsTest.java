@@ -19,6 +19,8 @@ import io.kestrel.protocol.Submission;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
     private static final long ANN = 1L << Submission.ATTEMPT_BITS;
@@ -118,6 +120,19 @@ class SessionsTest {
         assertThat(login(ANN + 2, 0).outcome).isEqualTo(Outcome.REVOKED_KEY);
         oms.submit(batch -> Submission.login(batch, 1, ANN + 3, 2, GATEWAY, 0));
         assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGGED_IN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {86_400_000, -86_400_000})
+    void aLeaseRunsOutOnTimeAcrossAStepOfTheLogsTime(long stepMs) {
+        oms.timeMs += 2 * Math.abs(stepMs);
+        restAnOrderOnEachMatchingGroup();
+        oms.timeMs += stepMs;
+        tickFor(Submission.LEASE_MS - 1_000);
+        assertThat(oms.reports()).isEmpty();
+
+        tickFor(1_250);
+        assertThat(oms.reports()).map(Report::toString).contains("session_ended account=1 outcome=gateway_lost");
     }
 
     @Test
