@@ -9,6 +9,7 @@ import io.kestrel.operations.NewLedgers;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.protocol.Asset;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -51,7 +52,7 @@ final class LedgerCommands {
             }
             try (LedgerRecord record = new LedgerRecord(cluster);
                     Output out = new Output()) {
-                new DailyStatement(day, zone, line -> print(line, out))
+                new DailyStatement(day, zone, Instant.now(), line -> print(line, out))
                         .write(
                                 record,
                                 cluster.config().groups("oms"),

@@ -30,6 +30,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 public final class Books {
     private final RecordSource record;
+    private final Timelines timelines;
     private final Consumer<Entry> entries;
     private final List<List<Period>> groups = new ArrayList<>();
     private final Int2ObjectHashMap<List<Period>> periodsOfAccount = new Int2ObjectHashMap<>();
@@ -44,19 +45,20 @@ public final class Books {
         void visit(int account, int asset, long units);
     }
 
-    private Books(RecordSource record, Consumer<Entry> entries) {
+    private Books(RecordSource record, Timelines timelines, Consumer<Entry> entries) {
+        this.timelines = timelines;
         this.record = record;
         this.entries = entries;
     }
 
     /** Throws a {@link KestrelException} if the record lacks something that the present balances depend on. */
     public static Books read(RecordSource record, int omsGroups) {
-        return read(record, omsGroups, Long.MAX_VALUE, entry -> {});
+        return read(record, omsGroups, Long.MAX_VALUE, new Timelines(), entry -> {});
     }
 
     /** Visits every entry, in no order. The record must have all that the balances at {@code endMs} depend on. */
-    static Books read(RecordSource record, int omsGroups, long endMs, Consumer<Entry> entries) {
-        var books = new Books(record, entries);
+    static Books read(RecordSource record, int omsGroups, long endMs, Timelines timelines, Consumer<Entry> entries) {
+        var books = new Books(record, timelines, entries);
         // Trading may go on, so the trades end first: the listings and deposits that they need came before them.
         long[] lastTradeIds = IntStream.rangeClosed(1, omsGroups)
                 .mapToLong(group -> record.lastId(Streams.trades(group)))
@@ -120,7 +122,9 @@ public final class Books {
         List<Gap> gaps = record.forEach(stream, 0, Long.MAX_VALUE, block -> {
             long id = block.after().id();
             for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
-                apply(periods, ++id, Change.CODEC.read(message));
+                Change change = Change.CODEC.read(message);
+                long bookedMs = timelines.ofChanges(group).bookedMs(++id, change.timeMs());
+                apply(periods, id, new Change(bookedMs, change.afterTradeId(), change.number(), change.event()));
             }
         });
         requireHarmless(stream, gaps, periods, period -> period.startId, endMs);
@@ -165,7 +169,12 @@ public final class Books {
         Reader message = new Reader();
         List<Gap> gaps = record.forEach(Streams.trades(group), 0, lastId, block -> {
             for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
-                settle(trade.read(message), true);
+                trade.read(message);
+                if (trade.timeMs != 0) {
+                    trade.timeMs =
+                            timelines.ofTrades(group, trade.matchingGroup).bookedMs(trade.resultId, trade.timeMs);
+                }
+                settle(trade, true);
                 settle(trade, false);
             }
         });

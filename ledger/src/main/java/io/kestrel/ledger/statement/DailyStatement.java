@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
@@ -18,6 +19,7 @@ public final class DailyStatement {
 
     private final long startMs;
     private final long endMs;
+    private final long nowMs;
     private final Consumer<Line> out;
     private final Long2LongHashMap openings = new Long2LongHashMap(0);
 
@@ -40,16 +42,28 @@ public final class DailyStatement {
             long units,
             long balance) {}
 
-    public DailyStatement(LocalDate day, ZoneId zone, Consumer<Line> out) {
+    public DailyStatement(LocalDate day, ZoneId zone, Instant now, Consumer<Line> out) {
         this.startMs = day.atStartOfDay(zone).toInstant().toEpochMilli();
         this.endMs = day.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli();
+        // A reader that asks for a day which has not begun may have the wrong clock itself.
+        this.nowMs = now.toEpochMilli() < startMs ? Long.MAX_VALUE : now.toEpochMilli();
         this.out = out;
     }
 
     /** Gives the lines by account, asset and time, once the whole record has been read. For one use. */
     public void write(RecordSource record, int omsGroups, int account) {
+        Timelines timelines = new Timelines();
+        if (!write(record, omsGroups, account, timelines, () -> timelines.settle(nowMs))) {
+            openings.clear();
+            write(record, omsGroups, account, timelines, () -> false);
+        }
+    }
+
+    /** Gives no lines, and returns false, if the entries turn out to be misdated. */
+    private boolean write(
+            RecordSource record, int omsGroups, int account, Timelines timelines, BooleanSupplier misdated) {
         try (SortedEntries day = new SortedEntries()) {
-            Books books = Books.read(record, omsGroups, endMs, entry -> {
+            Books books = Books.read(record, omsGroups, endMs, timelines, entry -> {
                 if (entry.timeMs() >= endMs || (account != EVERY_ACCOUNT && entry.account() != account)) {
                     return;
                 }
@@ -59,6 +73,9 @@ public final class DailyStatement {
                     day.add(entry);
                 }
             });
+            if (misdated.getAsBoolean()) {
+                return false;
+            }
             if (endMs <= books.startMs()) {
                 throw new IllegalArgumentException(
                         "the ledger has no balances from before " + Instant.ofEpochMilli(books.startMs()));
@@ -69,6 +86,7 @@ public final class DailyStatement {
             for (long holding : holdings(day)) {
                 write(books, holding, day);
             }
+            return true;
         } catch (SQLException e) {
             throw SortedEntries.failure(e);
         }

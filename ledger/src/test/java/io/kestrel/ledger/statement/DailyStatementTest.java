@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DailyStatementTest {
     private static final LocalDate MONDAY = LocalDate.parse("2027-01-04");
@@ -35,6 +36,7 @@ class DailyStatementTest {
 
     private final List<List<Change>> changes = List.of(new ArrayList<>(), new ArrayList<>());
     private final List<List<Trade>> trades = List.of(new ArrayList<>(), new ArrayList<>());
+    private long nowMs = NOON + 1_000 * DAY_MS;
 
     @Test
     void aDayOpensWithTheEarlierDaysAndClosesWithItsOwnEntries() {
@@ -109,6 +111,51 @@ class DailyStatementTest {
         assertThatThrownBy(() -> Books.read(withGap, 2)).hasMessageContaining("depend on IDs 1 to 1 of trades-1");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {365 * DAY_MS, -365 * DAY_MS, 2 * DAY_MS, -2 * DAY_MS})
+    void entriesOfAWrongHourStayOnTheirDayWheneverItIsPrinted(long errorMs) {
+        open(1, NOON - 5 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON - 5 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        long resultId = 0;
+        for (int hour = -100; hour <= 100; hour++) {
+            long timeMs = NOON + hour * 3_600_000L + (hour == 0 ? errorMs : 0);
+            trade(1, timeMs, ++resultId, 1);
+            change(1, timeMs, new Change.Transferred("in" + hour, 0, 1, 1, USD, 100));
+            nowMs = NOON + hour * 3_600_000L;
+            if (hour >= 0) {
+                long hoursThroughMonday = 101L + Math.min(hour, 11);
+                assertThat(statement(MONDAY, ZoneOffset.UTC, 1))
+                        .contains("1 USD opening " + dollars(88), "1 USD closing " + dollars(hoursThroughMonday));
+            }
+        }
+    }
+
+    @Test
+    void anOpeningThatWasDatedAheadDoesNotMoveLaterEntries() {
+        open(1, NOON + 365 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        change(1, NOON + 1, new Change.Transferred("in", 0, 1, 1, USD, 100));
+        trade(1, NOON + 2, 1, 1);
+        nowMs = NOON + DAY_MS;
+
+        assertThat(statement(MONDAY, ZoneOffset.UTC, 1)).contains("1 USD closing " + dollars(1));
+    }
+
+    @Test
+    void aReadersSlowClockMovesNothing() {
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON, Change.Cause.START, 0);
+        change(1, NOON + DAY_MS, new Change.Transferred("in", 0, 1, 1, USD, 100));
+        nowMs = NOON - DAY_MS;
+
+        assertThat(statement(MONDAY, ZoneOffset.UTC, 1)).contains("1 USD closing 10000.00");
+    }
+
+    /** After so many deposits of 1.00 and as many trades of one lot. */
+    private static String dollars(long rounds) {
+        return Asset.named(USD, "USD", 2).amount(1_000_000 + 70 * rounds);
+    }
+
     private void open(int group, long timeMs, Change.Cause cause, long resultId, Change.OpeningBalance... balances) {
         change(group, timeMs, new Change.OpeningStarted(cause));
         change(group, timeMs, new Change.SettledThrough(1, resultId));
@@ -150,7 +197,8 @@ class DailyStatementTest {
 
     private List<String> statement(LocalDate day, ZoneId zone, int account) {
         List<String> lines = new ArrayList<>();
-        new DailyStatement(day, zone, line -> lines.add(show(line))).write(source(), 2, account);
+        new DailyStatement(day, zone, Instant.ofEpochMilli(nowMs), line -> lines.add(show(line)))
+                .write(source(), 2, account);
         return lines;
     }
 
