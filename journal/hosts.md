@@ -14,8 +14,7 @@ After a jump, links that were open stayed open, and a restarted bus could make n
 | **Distrust a clock that is outside the node's own certificate** | Built. The peer is judged, by the JDK's own checks, as of the day that both were issued |
 
 A node that has been renewed still refuses an expired peer, and so do all clients. `ClockTest` uses certificates that were
-issued 1,000 days before and after now. Left open: the log's time never goes back, so a leader that is elected with its
-clock ahead dates later trades wrongly for good. That is so for a jump of any size.
+issued 1,000 days before and after now. What a wrong clock does to the times of trades is in [the log's time](log-time.md).
 
 ## Disks
 

@@ -79,6 +79,10 @@ final class Inbox {
             if (!ping.isReply()) {
                 replica.peers.reply(link, new PeerMessage.Ping(true));
             }
+        } else if (message instanceof PeerMessage.AskTime ask) {
+            replica.peers.reply(link, new PeerMessage.Time(ask.askedMs(), replica.platform.epochMillis()));
+        } else if (message instanceof PeerMessage.Time time) {
+            replica.clock.onTime(from, time);
         } else if (message instanceof PeerMessage.StillLeading still) {
             if (still.term() == replica.term() && still.isReply() && replica.role() instanceof Follower follower) {
                 follower.onStillLeading();

@@ -25,9 +25,6 @@ final class Leader implements Role {
     private final Deque<Confirmation> confirmations = new ArrayDeque<>();
     private final long firstIndex;
 
-    /** Log time follows the monotonic clock from here, so that a jump of the wall clock cannot stop or rush it. */
-    private final long startMs;
-
     private final long startNs;
     private long round = 1;
     private long nextHeartbeatNs;
@@ -45,7 +42,7 @@ final class Leader implements Role {
         this.replica = replica;
         this.log = replica.log;
         this.startNs = replica.platform.nanoTime();
-        this.startMs = Math.max(replica.applier.lastTimeMs(), replica.platform.epochMillis());
+        replica.clock.onElected();
         this.nextHeartbeatNs = startNs;
         this.excusedUntilNs = startNs;
         this.caughtUpNs = startNs;
@@ -313,7 +310,6 @@ final class Leader implements Role {
     }
 
     private long append(int type, DirectBuffer payload) {
-        return replica.append(
-                replica.store.term(), startMs + (replica.platform.nanoTime() - startNs) / 1_000_000, type, payload);
+        return replica.append(replica.store.term(), replica.clock.stamp(), type, payload);
     }
 }

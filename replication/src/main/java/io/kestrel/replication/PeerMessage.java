@@ -115,6 +115,13 @@ public sealed interface PeerMessage {
     @Tag(18)
     record StillLeading(long term, boolean isReply) implements PeerMessage {}
 
+    /** Asks for a member's wall clock. {@code askedMs} is by the asker's own count, and comes back in the answer. */
+    @Tag(19)
+    record AskTime(long askedMs) implements PeerMessage {}
+
+    @Tag(20)
+    record Time(long askedMs, long epochMillis) implements PeerMessage {}
+
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}
 }

@@ -36,6 +36,7 @@ public final class Replica {
     final Applier applier;
     final Compactor compactor;
     final Inbox inbox;
+    final GroupClock clock;
     final Candidacy candidacy = new Candidacy(this);
 
     private final ReplicaMetrics metrics = new ReplicaMetrics();
@@ -71,6 +72,7 @@ public final class Replica {
         applier = new Applier(this, machine);
         compactor = new Compactor(this);
         inbox = new Inbox(this);
+        clock = new GroupClock(this);
         lastCycleNs = platform.nanoTime();
         role = new Follower(this, electionWaitNs() + candidacy.reluctanceNs());
     }
@@ -91,6 +93,7 @@ public final class Replica {
         }
         lastCycleNs = nowNs;
         peers.poll(nowNs);
+        clock.poll(nowNs);
         if (role instanceof Leader leader) {
             leader.commit(nowNs);
         }
@@ -253,6 +256,7 @@ public final class Replica {
     }
 
     void onConnected(String name) {
+        clock.onConnected(name);
         if (role instanceof Leader leader) {
             leader.onConnected(name);
         }

@@ -35,6 +35,7 @@ final class ReplicaMetrics {
         out.add(Metric.ALARM, "disk_stuck", replica.isDiskStuck(replica.platform.nanoTime()));
         out.add(Metric.ALARM, "log_full", replica.isLogFull());
         out.add(Metric.ALARM, "divergence", replica.agreement.isDisputed());
+        replica.clock.measure(out);
         for (Member member : replica.members()) {
             Link link = replica.peers.link(member.name());
             out.add(Metric.QUEUE_BYTES, "to_peers", link == null ? 0 : link.queuedBytes());

@@ -6,7 +6,11 @@ import org.agrona.DirectBuffer;
 
 /** What a group replicates. All calls are on the loop. */
 public interface StateMachine {
-    /** Applies a committed command, whose bytes are valid only during the call. */
+    /**
+     * Applies a committed command, whose bytes are valid only during the call.
+     *
+     * @param timeMs the entry's Unix time. It steps, back as well as forward, when most members' clocks do
+     */
     void apply(long index, long timeMs, DirectBuffer command);
 
     /**

@@ -20,6 +20,7 @@ public enum Metric {
     LOG_INDEX(Type.GAUGE, "stage", "The last entry that is appended, synced, committed, applied or in a snapshot"),
     COMMIT_LAG_ENTRIES(Type.GAUGE, "", "Entries appended and not known to be committed"),
     APPLY_LAG_ENTRIES(Type.GAUGE, "", "Entries committed and not yet applied"),
+    CLOCK_OFFSET_SECONDS(Type.GAUGE, "", "How far this member's wall clock is ahead of its group's time"),
     FOLLOWER_LAG_BYTES(Type.GAUGE, "follower", "How much of the leader's log a follower has not synced"),
     SYNC_SECONDS(Type.HISTOGRAM, "", "From handing entries to the disk until the loop hears that they are synced"),
     SYNC_AGE_SECONDS(Type.GAUGE, "", "How long the sync in progress has taken"),

@@ -9,6 +9,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
 import io.kestrel.stream.BusAccess;
@@ -78,6 +79,13 @@ public final class Replica {
     /** Looks straight into the process, so it works through partitions and freezes. Empty while the node is down. */
     public Optional<NodeStatus> status() {
         return host.isRunning() && node != null ? Optional.of(node.status()) : Optional.empty();
+    }
+
+    /** The metrics of a running node. */
+    public Readings measure() {
+        Readings readings = new Readings();
+        requireNonNull(node).measure(readings);
+        return readings;
     }
 
     public boolean hasRole(String role) {

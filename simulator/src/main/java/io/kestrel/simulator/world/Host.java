@@ -173,7 +173,7 @@ public final class Host {
         return clockOriginNs + world.nowNs();
     }
 
-    long epochMillis() {
+    public long epochMillis() {
         return wallOffsetMillis + world.nowNs() / World.MILLIS;
     }
 

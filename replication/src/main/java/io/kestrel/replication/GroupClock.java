@@ -1,0 +1,138 @@
+package io.kestrel.replication;
+
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.protocol.metrics.Readings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time that a leader gives its entries: the median of the members' wall clocks. Every member keeps it, so that a
+ * new leader's first entry is already right. Each clock is held as its offset from this node's monotonic clock.
+ */
+final class GroupClock {
+    /** A smaller correction backwards is waited out, so that ordinary skew never puts entries' times out of order. */
+    private static final long TOLERANCE_MS = 1_000;
+
+    private static final long ASK_EVERY_MS = 500;
+    private static final long FORGET_AFTER_MS = 3_000;
+
+    private record Reading(long offsetMs, long takenMs) {}
+
+    private final Replica replica;
+    private final long originNs;
+    private final Map<String, Reading> readings = new HashMap<>();
+    private long nextAskMs;
+    private long offsetMs;
+    private long stampedMs;
+
+    /** The log's last entry, and when this node first saw it. */
+    private long seenIndex;
+
+    private long seenMs;
+
+    GroupClock(Replica replica) {
+        this.replica = replica;
+        this.originNs = replica.platform.nanoTime();
+    }
+
+    void poll(long nowNs) {
+        long nowMs = elapsedMs(nowNs);
+        noticeEntries(nowMs);
+        if (nowMs >= nextAskMs) {
+            nextAskMs = nowMs + ASK_EVERY_MS;
+            replica.peers.broadcast(new PeerMessage.AskTime(nowMs));
+            agree(nowMs);
+        }
+    }
+
+    /** This comes before any request for a vote on the link, so a winner has read the clocks of all its voters. */
+    void onConnected(String name) {
+        replica.peers.tell(name, new PeerMessage.AskTime(nowMs()));
+    }
+
+    /** The peer read its clock at some moment of the round trip. Of those, take the one that fits this node's best. */
+    void onTime(String from, PeerMessage.Time time) {
+        long nowMs = nowMs();
+        if (nowMs - time.askedMs() <= TOLERANCE_MS || !readings.containsKey(from)) {
+            long leastMs = time.epochMillis() - nowMs;
+            long mostMs = time.epochMillis() - time.askedMs();
+            readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, ownOffsetMs(nowMs))), nowMs));
+            agree(nowMs);
+        }
+    }
+
+    void onElected() {
+        stampedMs = replica.applier.lastTimeMs();
+        agree(nowMs());
+    }
+
+    /** The time of the leader's next entry. It is never zero, which stands for no time. */
+    long stamp() {
+        long timeMs = Math.max(1, nowMs() + offsetMs);
+        if (timeMs > stampedMs || timeMs < stampedMs - TOLERANCE_MS) {
+            stampedMs = timeMs;
+        }
+        return stampedMs;
+    }
+
+    void measure(Readings out) {
+        long aheadMs = ownAheadMs();
+        out.add(Metric.CLOCK_OFFSET_SECONDS, TimeUnit.MILLISECONDS.toNanos(aheadMs));
+        out.add(Metric.ALARM, "clock_differs", Math.abs(aheadMs) > TOLERANCE_MS);
+    }
+
+    /** Zero without a majority of clocks, since nothing then says whose is wrong. */
+    private long ownAheadMs() {
+        Reading own = readings.get(replica.name());
+        return own == null || sortedOffsetsMs().size() < replica.membership.majority() ? 0 : own.offsetMs - offsetMs;
+    }
+
+    /** Two middle clocks are told apart by the log's time, which also runs on alone while most clocks are unknown. */
+    private void agree(long nowMs) {
+        noticeEntries(nowMs);
+        readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
+        readings.put(replica.name(), new Reading(ownOffsetMs(nowMs), nowMs));
+        List<Long> offsetsMs = sortedOffsetsMs();
+        long logOffsetMs = replica.applier.lastTimeMs() - seenMs;
+        if (offsetsMs.size() < replica.membership.majority()) {
+            offsetMs = logOffsetMs;
+            return;
+        }
+        long lowerMs = offsetsMs.get((offsetsMs.size() - 1) / 2);
+        long upperMs = offsetsMs.get(offsetsMs.size() / 2);
+        offsetMs = logOffsetMs - lowerMs <= upperMs - logOffsetMs ? lowerMs : upperMs;
+    }
+
+    private List<Long> sortedOffsetsMs() {
+        return replica.membership.current().stream()
+                .map(Member::name)
+                .map(readings::get)
+                .filter(Objects::nonNull)
+                .map(Reading::offsetMs)
+                .sorted()
+                .toList();
+    }
+
+    private void noticeEntries(long nowMs) {
+        if (seenIndex != replica.log.lastIndex()) {
+            seenIndex = replica.log.lastIndex();
+            seenMs = nowMs;
+        }
+    }
+
+    private long ownOffsetMs(long nowMs) {
+        return replica.platform.epochMillis() - nowMs;
+    }
+
+    private long nowMs() {
+        return elapsedMs(replica.platform.nanoTime());
+    }
+
+    private long elapsedMs(long nowNs) {
+        return (nowNs - originNs) / 1_000_000;
+    }
+}

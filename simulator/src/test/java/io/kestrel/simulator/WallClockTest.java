@@ -1,0 +1,131 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.simulator.exchange.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trades and transfers are dated by most members' clocks. */
+class WallClockTest {
+    private static final long YEAR_MS = 365L * 86_400_000;
+    private static final List<String> GROUPS = List.of("oms-1", "matching-1");
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS, 5_000})
+    void oneWrongClockMisdatesNothingAndIsNamed(long errorMs) {
+        var scenario = new Scenario(3);
+        for (String group : GROUPS) {
+            Replica wrong = scenario.peersOf(scenario.awaitLeader(group)).get(0);
+            wrong.host().jumpWallClock(errorMs);
+            scenario.handOver(wrong);
+            assertDates(scenario, 0);
+
+            scenario.waitSeconds(1);
+            assertThat(metric(wrong, Metric.CLOCK_OFFSET_SECONDS, "") / 1_000_000)
+                    .isBetween(errorMs - 100, errorMs + 100);
+            assertThat(scenario.exchange.replicas())
+                    .filteredOn(replica -> replica.group().equals(group))
+                    .filteredOn(replica -> metric(replica, Metric.ALARM, "clock_differs") == 1)
+                    .containsExactly(wrong);
+            assertThat(wrong.measure().isReady()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+    void ofTwoClocksTheOneNearerTheLogCountsAlsoAfterARestart(long errorMs) {
+        var scenario = new Scenario(3);
+        for (String group : GROUPS) {
+            Replica old = scenario.awaitLeader(group);
+            Replica wrong = scenario.peersOf(old).get(0);
+            wrong.host().jumpWallClock(errorMs);
+            scenario.group(group).hosts().forEach(host -> host.crash());
+            scenario.waitSeconds(5);
+            scenario.peersOf(old).forEach(peer -> peer.host().start());
+            if (!scenario.awaitLeader(group).equals(wrong)) {
+                scenario.waitSeconds(1);
+                scenario.handOver(wrong);
+            }
+            assertDates(scenario, 0, old.host()::start);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+    void timesComeBackWithTheClocksOfAMajorityUnderASittingLeader(long errorMs) {
+        var scenario = new Scenario(5);
+        List<Replica> majority = new ArrayList<>();
+        for (String group : GROUPS) {
+            majority.addAll(scenario.peersOf(scenario.awaitLeader(group)).subList(0, 3));
+        }
+        long term = scenario.statusOf(scenario.awaitLeader("matching-1")).term();
+
+        majority.forEach(replica -> replica.host().jumpWallClock(errorMs));
+        scenario.waitSeconds(1);
+        assertDates(scenario, errorMs);
+        majority.forEach(replica -> replica.host().jumpWallClock(-errorMs));
+        scenario.waitSeconds(1);
+        assertDates(scenario, 0);
+
+        assertThat(scenario.statusOf(scenario.awaitLeader("matching-1")).term()).isEqualTo(term);
+    }
+
+    @Test
+    void aSmallCorrectionPutsNoTimesOutOfOrder() {
+        var scenario = new Scenario(3);
+        scenario.group("matching-1").hosts().forEach(host -> host.jumpWallClock(-900));
+        for (int round = 0; round < 20; round++) {
+            scenario.trade(20);
+            scenario.world.runFor(100_000_000);
+        }
+        assertThat(tradeTimes(scenario)).isSorted();
+        assertDates(scenario, -900);
+    }
+
+    private static void assertDates(Scenario scenario, long errorMs) {
+        assertDates(scenario, errorMs, () -> {});
+    }
+
+    /** The operator's clock is right. */
+    private static void assertDates(Scenario scenario, long errorMs, Runnable beforeAudit) {
+        LongSupplier clock = scenario.exchange.operator().host()::epochMillis;
+        int trades = tradeTimes(scenario).size();
+        int changes = changeTimes(scenario).size();
+        long fromMs = clock.getAsLong() + errorMs - 10;
+        scenario.exchange.topUp();
+        scenario.trade(100);
+        scenario.waitSeconds(1);
+        beforeAudit.run();
+        scenario.exchange.drainAndAudit();
+        long toMs = clock.getAsLong() + errorMs + 10;
+
+        assertThat(tradeTimes(scenario).stream().skip(trades))
+                .isNotEmpty()
+                .allSatisfy(timeMs -> assertThat(timeMs).isBetween(fromMs, toMs));
+        assertThat(changeTimes(scenario).stream().skip(changes))
+                .isNotEmpty()
+                .allSatisfy(timeMs -> assertThat(timeMs).isBetween(fromMs, toMs));
+    }
+
+    private static List<Long> tradeTimes(Scenario scenario) {
+        return scenario.exchange.wiretap().stream("trades-1").decode(in -> new Trade().read(in).timeMs);
+    }
+
+    private static List<Long> changeTimes(Scenario scenario) {
+        return scenario.exchange.wiretap().stream("changes-1")
+                .decode(in -> Change.CODEC.read(in).timeMs());
+    }
+
+    private static long metric(Replica replica, Metric metric, String label) {
+        return replica.measure().values().getOrDefault(metric, Map.of()).getOrDefault(label, 0L);
+    }
+}
