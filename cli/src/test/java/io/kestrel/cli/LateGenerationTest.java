@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Generations;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,8 +53,35 @@ class LateGenerationTest extends SharedVenue {
         assertThat(output).contains("all 20 orders were answered");
     }
 
+    @Test
+    void noFixIdRepeatsAfterARestore(@TempDir Path dir) throws Exception {
+        List<String> ids = new ArrayList<>();
+        String kept;
+        try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 7, "")) {
+            fix.send("D", "11=kept 55=I2 54=1 40=2 38=1 44=1");
+            kept = fix.expect("150=0").get(37);
+        }
+        venue.processes.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+        for (int life = 0; life < 2; life++) {
+            if (life > 0) {
+                restoreFrom(dir.resolve("backup"), "");
+            }
+            try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 7, "")) {
+                fix.send("D", "11=undone 55=I2 54=1 40=2 38=1 44=2");
+                ids.add(fix.skipTo("11=undone").get(37));
+                fix.send("H", "11=kept 55=I2 54=1");
+                ids.add(fix.expect("150=I 37=" + kept).get(17));
+            }
+        }
+        assertThat(ids).doesNotHaveDuplicates();
+    }
+
     private void restore(Path backup, String options) {
         venue.processes.ok("backup --hold-ms 1000 --to " + backup);
+        restoreFrom(backup, options);
+    }
+
+    private void restoreFrom(Path backup, String options) {
         venue.processes.ok("down");
         venue.processes.ok("restore --accept-data-loss --from " + backup + " " + options);
         venue.processes.ok("up");

@@ -98,6 +98,15 @@ final class PhiladelphiaInitiator implements FIXConnectionStatusListener, AutoCl
         return message;
     }
 
+    /** Passes over messages until one has these fields. */
+    Map<Integer, String> skipTo(String fields) throws IOException {
+        Map<Integer, String> message;
+        do {
+            message = expect("");
+        } while (!message.entrySet().containsAll(StockInitiator.parse(fields).entrySet()));
+        return message;
+    }
+
     private void take(FIXMessage message) {
         Map<Integer, String> fields = new HashMap<>();
         for (int i = 0; i < message.getFieldCount(); i++) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
@@ -68,7 +69,7 @@ final class Conversation extends ApplicationAdapter {
         this.room = room;
         this.outbox = new Outbox(notebook);
         this.tickets = new Tickets(notebook, secret);
-        Replies replies = new Replies(account, listings, store);
+        Replies replies = new Replies(account, Generations.of(loggedOn.lastReport()), listings, store);
         this.executions = new Executions(tickets, replies);
         long lastRequest = recover(writersLastRequest, loggedOn.lastRequest());
         this.entry = new OrderEntry(tickets, room, replies, lastRequest, outbox::submit, this::send);

@@ -173,7 +173,8 @@ record Executions(Tickets tickets, Replies replies) {
                 report.filled,
                 report.improvement);
         Ticket known = tickets.get(report.request);
-        Ticket order = known != null && known.isOrder() ? known : Ticket.foreign(report.account, state);
+        Ticket order =
+                known != null && known.isOrder() ? known : Ticket.foreign(report.account, replies.generation(), state);
         order.update(state);
         return order;
     }

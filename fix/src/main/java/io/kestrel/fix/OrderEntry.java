@@ -238,6 +238,7 @@ final class OrderEntry {
         request.account = replies.account();
         request.action = action;
         Ticket ticket = new Ticket(request, message.getString(ClOrdID.FIELD));
+        ticket.generation = replies.generation();
         ticket.account = message.getOptionalString(Account.FIELD).orElse("");
         return ticket;
     }

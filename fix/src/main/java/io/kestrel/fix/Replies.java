@@ -42,7 +42,7 @@ import quickfix.field.TimeInForce;
 import quickfix.field.TransactTime;
 
 /** Builds the application messages that a trader is sent. */
-record Replies(int account, Listings listings, SessionStore store) {
+record Replies(int account, int generation, Listings listings, SessionStore store) {
     /** FIX has 99 for other causes, but the field is one character, and QuickFIX rejects a message with two. */
     static final int MASS_CANCEL_REFUSED = 0;
 
@@ -196,7 +196,7 @@ record Replies(int account, Listings listings, SessionStore store) {
     }
 
     private String orderId(Ticket ticket, long request) {
-        return ticket.bareId ? Long.toString(request) : account + "-" + request;
+        return ticket.bareId ? Long.toString(request) : prefix(ticket.generation) + request;
     }
 
     private String accountOf(Ticket ticket) {
@@ -209,6 +209,11 @@ record Replies(int account, Listings listings, SessionStore store) {
     }
 
     private String localExecId() {
-        return account + "-g" + store.nextLocalExecution();
+        return prefix(generation) + "g" + store.nextLocalExecution();
+    }
+
+    /** For the IDs whose counters a restore takes back. */
+    private String prefix(int ofGeneration) {
+        return (ofGeneration == 1 ? "" : ofGeneration + "-") + account + "-";
     }
 }

@@ -33,6 +33,9 @@ final class Ticket {
     /** Made by 0.1.0, whose OrderIDs were bare request numbers. They stay as they were published. */
     boolean bareId;
 
+    /** The generation that it was made in. A restore takes request numbers back, so its OrderID needs this too. */
+    int generation = 1;
+
     /** In 0.1.0 a mass cancel took a request for each instrument, and was reported when the last was accepted. */
     boolean moreParts;
 
@@ -67,7 +70,7 @@ final class Ticket {
     }
 
     /** An order that was entered over another protocol. */
-    static Ticket foreign(int account, OmsReply.Order state) {
+    static Ticket foreign(int account, int generation, OmsReply.Order state) {
         Request request = new Request();
         request.account = account;
         request.number = state.request();
@@ -75,6 +78,7 @@ final class Ticket {
         request.buy = state.buy();
         Ticket order = new Ticket(request, "");
         order.orderId = state.request();
+        order.generation = generation;
         return order;
     }
 
@@ -136,7 +140,7 @@ final class Ticket {
             TEXT.write(carriedCost.toString(), out);
         }
         if (!bareId) {
-            TEXT.write(account, out);
+            TEXT.write(account, out).varint(generation);
         }
         return out.view();
     }
@@ -163,7 +167,10 @@ final class Ticket {
             ticket.cost = new BigInteger(TEXT.read(in));
             ticket.carriedCost = new BigInteger(TEXT.read(in));
         }
-        ticket.account = ticket.bareId ? "" : TEXT.read(in);
+        if (!ticket.bareId) {
+            ticket.account = TEXT.read(in);
+            ticket.generation = in.count();
+        }
         return ticket;
     }
 }
