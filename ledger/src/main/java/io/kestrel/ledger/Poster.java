@@ -7,6 +7,7 @@ import io.kestrel.client.StreamReader;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -167,7 +168,8 @@ final class Poster implements AutoCloseable {
 
     /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
     private void passOver(Piece piece) throws SQLException {
-        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, Gap.Cause.LOST);
+        Gap.Cause cause = Generations.isFounding(trimmed) ? Gap.Cause.RESTORE : Gap.Cause.LOST;
+        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, cause);
         boolean trimmedAway = cursor.id() < trimmed.id();
         if (!trimmedAway && theirs.cause() != Gap.Cause.RESTORE) {
             copyThroughId = 0;

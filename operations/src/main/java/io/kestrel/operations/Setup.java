@@ -18,6 +18,7 @@ public final class Setup {
     public static void run(Cluster cluster) throws IOException {
         // Consumers come first: nothing trades until instruments are listed, so none of them can miss a message.
         registerConsumers(cluster);
+        new StreamStarts(cluster).open();
         Newcomers newcomers = new Newcomers(cluster);
         newcomers.startReading();
         Venue venue = cluster.venue();

@@ -32,6 +32,18 @@ public final class Generations {
         return number > 0 && number % SPAN == 0;
     }
 
+    /**
+     * What the first message follows, in the streams of a group that is founded in a generation. Its checksum tells it
+     * from the jump of a restore, which the bus takes only in a repair.
+     */
+    public static Position founding(long generation) {
+        return new Position(start(generation), 1);
+    }
+
+    public static boolean isFounding(Position position) {
+        return position.id() > 0 && position.equals(founding(of(position.id())));
+    }
+
     /** The same place in a later generation's range. */
     public static long carry(long number, long generation) {
         return start(generation) + number % SPAN;

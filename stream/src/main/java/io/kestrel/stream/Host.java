@@ -1,8 +1,11 @@
 package io.kestrel.stream;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Rules;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
 import java.io.IOException;
@@ -82,7 +85,7 @@ public final class Host implements StateMachine {
             }
         } else if (command instanceof LogCommand.Intake intake) {
             refusal = open(intake.stream()).take(intake.excerpt(), machine);
-        } else if (command instanceof LogCommand.StartReading start && machine.mayPassOver(start.stream())) {
+        } else if (command instanceof LogCommand.StartReading start && mayPassOver(start)) {
             open(start.stream()).passOver(start.after());
         } else if (command instanceof LogCommand.Fence fence) {
             refusal = fence.guest().isEmpty() || machine.onGuest(fence.stream(), fence.guest())
@@ -95,6 +98,10 @@ public final class Host implements StateMachine {
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
             machine.startEra(start.era(), timeMs);
+        } else if (command instanceof LogCommand.StartGeneration start && isBlank()) {
+            Position first = Generations.founding(start.generation());
+            start.streams().forEach(stream -> buffers.named(stream).skipTo(first, first));
+            machine.startGeneration(start.generation());
         } else if (command instanceof LogCommand.StartRules start
                 && start.version() > machine.rules().started()) {
             machine.startRules(start.version(), timeMs);
@@ -181,6 +188,18 @@ public final class Host implements StateMachine {
                         .toList(),
                 List.copyOf(revoked),
                 0);
+    }
+
+    /** Whether this group has yet to take any input or write any output. */
+    public boolean isBlank() {
+        return machine.rules().started() < Rules.BASELINE
+                && inlets.isEmpty()
+                && positions().outputs().isEmpty();
+    }
+
+    /** Nothing comes before a group's founding, whatever has been sent to it. */
+    private boolean mayPassOver(LogCommand.StartReading start) {
+        return machine.mayPassOver(start.stream()) || Generations.isFounding(start.after());
     }
 
     /** Under the first rules these tables had no capacities. */

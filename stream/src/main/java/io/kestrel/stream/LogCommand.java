@@ -65,6 +65,13 @@ public sealed interface LogCommand {
     @Tag(30)
     record StartRules(int version) implements LogCommand {}
 
+    /**
+     * The first command of a group that is founded after a restore. An earlier generation may have had a group of its
+     * name, so its sequences, its report numbers and these streams start in this generation's range.
+     */
+    @Tag(31)
+    record StartGeneration(long generation, List<String> streams) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

@@ -28,6 +28,11 @@ public interface Receiver {
         return true;
     }
 
+    /** Whether, while it is empty, it takes a first block that follows the founding of a group in a later generation. */
+    default boolean startsAtFounding() {
+        return false;
+    }
+
     /** The named consumers as last seen, if the receiver keeps track of them. Only for status. */
     default List<BusCall.Cursor> consumers() {
         return List.of();
