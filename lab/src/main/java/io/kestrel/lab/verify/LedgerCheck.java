@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -64,7 +63,9 @@ final class LedgerCheck {
         for (String stream : Ledgers.streams(cluster.config())) {
             Position end = ends.get(stream);
             if (end != null) {
-                checkStream(status, stream, end);
+                // A Kafka topic shows where a group was founded only once it has a message.
+                boolean unknown = Generations.isFounding(end) && tailId(stream) == 0;
+                checkStream(status, stream, unknown ? Position.START : end);
             }
         }
         if (!losses.isEmpty()) {
@@ -114,7 +115,7 @@ final class LedgerCheck {
             throw new BrokenPromiseException(ledger.name() + ": " + audit.fault());
         }
         if (!audit.cursor().equals(end)) {
-            if (cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id() > end.id()) {
+            if (tailId(stream) > end.id()) {
                 throw new KestrelException(
                         "trading resumed before " + ledger.name() + " could be compared with " + stream);
             }
@@ -122,6 +123,10 @@ final class LedgerCheck {
                     ledger.name() + "'s rows give " + audit.cursor() + ", but " + stream + " ends at " + end);
         }
         return Optional.of(new Checked(ledger.config(), audit));
+    }
+
+    private long tailId(String stream) {
+        return cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id();
     }
 
     /** Waits for as long as the ledger gets further. */
@@ -175,16 +180,10 @@ final class LedgerCheck {
         List<OmsClient> groups = cluster.venue().groups();
         Books books = Books.read(
                 (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), groups.size());
-        List<String> differences = new ArrayList<>();
-        long holdings = 0;
-        for (int group = 1; group <= groups.size(); group++) {
-            holdings += compare(books, group, groups.get(group - 1), differences);
-        }
-        if (!differences.isEmpty()) {
-            throw atRest.getAsBoolean()
-                    ? new BrokenPromiseException(differences.get(0))
-                    : new KestrelException("funds moved before the ledger's balances could be compared");
-        }
+        long holdings = new BalanceComparison(books, atRest)
+                .run(
+                        groups.size(),
+                        (group, visitor) -> groups.get(group - 1).balances(OmsCall.GetBalances.all(), visitor));
         books.corrections()
                 .forEach(found -> findings.accept(String.format(
                         Locale.ROOT,
@@ -195,24 +194,5 @@ final class LedgerCheck {
                         found.holdings())));
         findings.accept(String.format(
                 Locale.ROOT, "ledger: its entries add up to each of the cluster's %,d balances", holdings));
-    }
-
-    /** Notes the first difference, and returns how many balances the group has. */
-    private static long compare(Books books, int group, OmsClient oms, List<String> differences) {
-        var count = new AtomicLong();
-        oms.balances(OmsCall.GetBalances.all(), held -> {
-            count.incrementAndGet();
-            long posted = books.takeBalance(group, held.account(), held.asset());
-            note(held.account(), held.asset(), held.available() + held.frozen(), posted, differences);
-        });
-        books.forEachBalance(group, (account, asset, posted) -> note(account, asset, 0, posted, differences));
-        return count.get();
-    }
-
-    private static void note(int account, int asset, long held, long posted, List<String> differences) {
-        if (held != posted && differences.isEmpty()) {
-            differences.add("account " + account + " holds " + held + " units of asset " + asset
-                    + ", but the ledger's entries add up to " + posted);
-        }
     }
 }
