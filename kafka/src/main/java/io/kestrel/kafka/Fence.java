@@ -3,11 +3,12 @@ package io.kestrel.kafka;
 import io.kestrel.client.KestrelException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -15,12 +16,15 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -208,12 +212,36 @@ final class Fence {
         }
     }
 
+    /** The admin client can spend a whole timeout looking for a broker that has just come to lead, so this asks it directly. */
     private List<ProducerState> producers() {
-        var fromLeader = new DescribeProducersOptions().brokerId(topic.leader().id());
-        return Brokers.await(brokers.admin()
-                        .describeProducers(List.of(topic.partition()), fromLeader)
-                        .partitionResult(topic.partition()))
-                .activeProducers();
+        var request = new DescribeProducersRequestData();
+        request.topics()
+                .add(new DescribeProducersRequestData.TopicRequest()
+                        .setName(topic.name())
+                        .setPartitionIndexes(List.of(0)));
+        // Not on the writer's link, which must fall idle for the broker to close it.
+        try (var leader = new BrokerLink(brokers.settings(), topic.leader())) {
+            var answer = leader.call(new DescribeProducersRequest.Builder(request), DescribeProducersResponse.class)
+                    .data()
+                    .topics()
+                    .get(0)
+                    .partitions()
+                    .get(0);
+            Errors.forCode(answer.errorCode()).maybeThrow();
+            return answer.activeProducers().stream()
+                    .map(state -> new ProducerState(
+                            state.producerId(),
+                            state.producerEpoch(),
+                            state.lastSequence(),
+                            state.lastTimestamp(),
+                            state.coordinatorEpoch() < 0
+                                    ? OptionalInt.empty()
+                                    : OptionalInt.of(state.coordinatorEpoch()),
+                            state.currentTxnStartOffset() < 0
+                                    ? OptionalLong.empty()
+                                    : OptionalLong.of(state.currentTxnStartOffset())))
+                    .toList();
+        }
     }
 
     private TransactionDescription describe(String transactionalId) {

@@ -211,9 +211,9 @@ class KafkaHazardTest extends KafkaScenario {
         assertTopicIsHistoryThrough(300);
     }
 
-    /** The last two change the broker for good. */
+    /** This and the next change the broker for good, and this one leaves no other test its topics. */
     @Test
-    @Order(Integer.MAX_VALUE - 1)
+    @Order(Integer.MAX_VALUE)
     void withoutTheRightToAlterTheClusterALostProducerIsWaitedOut() throws IOException {
         copy(TRANSACTION_LOG);
         publishAndStop(1, 100);
@@ -245,7 +245,7 @@ class KafkaHazardTest extends KafkaScenario {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE)
+    @Order(Integer.MAX_VALUE - 1)
     void aBrokerClosesADeposedLeadersConnectionBeforeItForgetsTheFence() throws IOException {
         broker.configure(true, SETTINGS + """
                 connections.max.idle.ms=1500
