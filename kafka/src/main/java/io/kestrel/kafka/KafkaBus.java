@@ -86,6 +86,16 @@ public final class KafkaBus implements Bus {
                         .orElse(0L));
     }
 
+    /** The streams, and the consumers' tables, that have a topic. */
+    public List<String> existingStreams(Duration timeout) {
+        String prefix = brokers.settings().partition("").topic();
+        return retry(timeout, () -> Brokers.await(brokers.admin().listTopics().names())).stream()
+                .filter(topic -> topic.startsWith(prefix))
+                .map(topic -> topic.substring(prefix.length()))
+                .sorted()
+                .toList();
+    }
+
     /** For a cluster that was only a trial: its topics would never expire. */
     public void deleteTopics(Duration timeout) {
         retry(timeout, () -> {

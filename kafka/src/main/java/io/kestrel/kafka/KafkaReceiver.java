@@ -73,6 +73,11 @@ final class KafkaReceiver implements Receiver {
     public void poll(long nowNs) {}
 
     @Override
+    public boolean startsAtFounding() {
+        return true;
+    }
+
+    @Override
     public long timeoutNs() {
         return TIMEOUT_NS;
     }

@@ -3,6 +3,7 @@ package io.kestrel.kafka;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -106,7 +107,7 @@ final class TopicWriter implements AutoCloseable {
         Position tail = fencedTail;
         while (!session.isOver()) {
             for (Block block = session.take(appender.isIdle() ? WAKE_MS : 0); block != null; block = session.take(0)) {
-                if (!block.after().equals(tail)) {
+                if (!block.after().equals(tail) && !(tail.id() == 0 && Generations.isFounding(block.after()))) {
                     throw new KestrelException("OUT_OF_ORDER: a block after " + block.after() + " came at " + tail);
                 }
                 tail = block.last();
