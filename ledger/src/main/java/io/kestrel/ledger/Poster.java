@@ -128,7 +128,7 @@ final class Poster implements AutoCloseable {
         if (!isRebuilding()) {
             throw refusal;
         }
-        if (incident.isEmpty() && cursor.id() < trimmed.id()) {
+        if (incident.isEmpty() && cursor.id() < trimmed.id() && !Generations.isFounding(trimmed)) {
             incident = "the database ended at ID " + cursor.id() + ", before the bus's trim point";
         }
     }

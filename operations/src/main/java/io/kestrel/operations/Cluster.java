@@ -12,6 +12,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -146,6 +148,16 @@ public final class Cluster implements AutoCloseable {
         if (!config.kafka().isEmpty() && bus() instanceof KafkaBus topics) {
             topics.prepare(KAFKA_TIMEOUT);
         }
+    }
+
+    /** Whether a stream ends where a generation starts, which its Kafka topic shows only once it has a message. */
+    public boolean isAwaitingFirstMessage(String stream, long lastId) {
+        return Generations.isStart(lastId)
+                && bus() instanceof KafkaBus kafka
+                && kafka.call(new BusCall.Describe(stream), Duration.ofSeconds(30))
+                                .tail()
+                                .id()
+                        == 0;
     }
 
     public NodeClient node(String name) {

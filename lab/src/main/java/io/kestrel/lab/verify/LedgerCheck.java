@@ -63,9 +63,7 @@ final class LedgerCheck {
         for (String stream : Ledgers.streams(cluster.config())) {
             Position end = ends.get(stream);
             if (end != null) {
-                // A Kafka topic shows where a group was founded only once it has a message.
-                boolean unknown = Generations.isFounding(end) && tailId(stream) == 0;
-                checkStream(status, stream, unknown ? Position.START : end);
+                checkStream(status, stream, cluster.isAwaitingFirstMessage(stream, end.id()) ? Position.START : end);
             }
         }
         if (!losses.isEmpty()) {
@@ -115,7 +113,7 @@ final class LedgerCheck {
             throw new BrokenPromiseException(ledger.name() + ": " + audit.fault());
         }
         if (!audit.cursor().equals(end)) {
-            if (tailId(stream) > end.id()) {
+            if (cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id() > end.id()) {
                 throw new KestrelException(
                         "trading resumed before " + ledger.name() + " could be compared with " + stream);
             }
@@ -123,10 +121,6 @@ final class LedgerCheck {
                     ledger.name() + "'s rows give " + audit.cursor() + ", but " + stream + " ends at " + end);
         }
         return Optional.of(new Checked(ledger.config(), audit));
-    }
-
-    private long tailId(String stream) {
-        return cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id();
     }
 
     /** Waits for as long as the ledger gets further. */

@@ -47,7 +47,7 @@ final class StreamCheck {
     Agreed check(List<NodeConfig> holders, boolean published) {
         List<Read> reads = new ArrayList<>();
         holders.forEach(holder -> reads.add(() -> readFrom(holder)));
-        if (published) {
+        if (published && !cluster.isAwaitingFirstMessage(stream, lastId)) {
             reads.add(this::readFromBus);
         }
         List<Copy> copies = new ArrayList<>(Together.all(reads.stream().map(read -> () -> despiteTrims(read))));

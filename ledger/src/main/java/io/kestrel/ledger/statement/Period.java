@@ -2,6 +2,7 @@ package io.kestrel.ledger.statement;
 
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Trade;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -35,8 +36,10 @@ final class Period {
         };
     }
 
+    /** A restore's opening says nothing of a matching group that only an earlier generation had. */
     boolean follows(Trade trade) {
-        return trade.resultId <= settledThrough.get(trade.matchingGroup);
+        return trade.resultId <= settledThrough.get(trade.matchingGroup)
+                || (kind == Entry.Kind.RESTORE && trade.generation < Generations.of(startId));
     }
 
     static void add(Long2LongHashMap balances, long holding, long units) {

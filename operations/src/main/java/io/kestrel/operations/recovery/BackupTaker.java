@@ -124,8 +124,12 @@ public final class BackupTaker {
             Position last = requireNonNull(heads.get(wiring.senderOf(stream)))
                     .output(stream)
                     .last();
-            streams.add(
-                    new Manifest.Published(stream, copyMessages(stream, last), last, consumersOnceHeld(stream, last)));
+            Position after = copyMessages(stream, last);
+            if (cluster.isAwaitingFirstMessage(stream, last.id())) {
+                after = Position.START;
+                last = Position.START;
+            }
+            streams.add(new Manifest.Published(stream, after, last, consumersOnceHeld(stream, last)));
             files.add(Backup.messagesIn(folder, stream));
         }
         for (Manifest.Published stream : streams) {
