@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -66,6 +67,10 @@ final class Upkeep {
 
     /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
     void onLeadWon() {
+        long generation = parts.config().generation();
+        if (generation > 1 && !parts.kind().equals("bus") && parts.host().isBlank()) {
+            parts.proposer().propose(new LogCommand.StartGeneration(generation, visibleStreams()), applied -> {});
+        }
         Rules rules = parts.host().machine().rules();
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
             parts.proposer().propose(new LogCommand.StartRules(Rules.BASELINE), applied -> {});
@@ -78,6 +83,14 @@ final class Upkeep {
 
     void forget(Session session) {
         downloads.forget(session);
+    }
+
+    /** This group's streams whose IDs are seen outside the cluster. */
+    private List<String> visibleStreams() {
+        int number = Streams.source(parts.group());
+        return parts.kind().equals("oms")
+                ? List.of(Streams.trades(number), Streams.changes(number), Streams.reports(number))
+                : List.of(Streams.results(number), Streams.book(number));
     }
 
     private String hold(Identity by, int millis, Consumer<DirectBuffer> reply) {
@@ -104,7 +117,8 @@ final class Upkeep {
     }
 
     private String skip(Identity by, NodeMessage.Skip skip, Consumer<DirectBuffer> reply) {
-        if (!parts.kind().equals("bus") || !parts.config().publishedStreams().contains(skip.stream())) {
+        // By name, since the stream's group may have been added after this node read the cluster's file.
+        if (!parts.kind().equals("bus") || BusCall.isGuestStream(skip.stream())) {
             return "only the bus skips, and only in the cluster's own streams";
         }
         parts.proposer().propose(new LogCommand.Skip(by, skip.stream(), skip.to()), applied -> reply.accept(NOTHING));

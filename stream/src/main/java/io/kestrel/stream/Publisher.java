@@ -6,6 +6,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import java.util.ArrayDeque;
@@ -212,10 +213,13 @@ public final class Publisher {
         }
 
         @Override
-        public void onTail(Position tail, long consumed, Pressure reported) {
+        public void onTail(Position held, long consumed, Pressure reported) {
             if (!this.equals(attempt)) {
                 return;
             }
+            boolean founding =
+                    held.id() == 0 && receiver.startsAtFounding() && Generations.isFounding(buffer.trimmed());
+            Position tail = founding ? buffer.trimmed() : held;
             if (tail.id() > buffer.lastId()) {
                 alarm("holds " + buffer.name() + " through " + tail.id() + ", but this group has produced only "
                         + buffer.lastId());
