@@ -27,3 +27,16 @@ What is left: new hosts, no bus, no ledger and a wrong `--generation`. Nothing r
 
 A backup took its generation from the file of the machine that ran the command, which may be old too. It now takes it from
 the fences in the snapshots.
+
+## A group that is added after a restore
+
+A restore from a cluster file that lacked a group, and then `add-group`, started that group's streams at ID 1 a second time.
+With the bus lost nothing can know of the earlier group, so refusing is not enough. A blank group in a later generation now
+logs `StartGeneration` first, which moves its visible streams, its sequence and its report numbers to that generation's range.
+If the bus survives and holds a stream that the file lacks, the restore refuses, since readers would settle its old messages.
+
+- The starting position has the checksum 1, and a restore's jump has 0. An empty Kafka topic takes the first at once, while the
+  second still waits for `repair-bus`, which registers the lost consumers before anything is trimmed.
+- A topic has no tail until it has a message. `verify` waited for one in vain, and `backup` and `restore` had the same assumption.
+- The bus refused to skip in the new stream, because it checked the name against the file that it had started with.
+- A ledger that outlives the restore has the earlier group's trades, which no opening names. They are told by their generation.

@@ -16,6 +16,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.NodeProcess;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,42 @@ class KafkaClusterTest {
                 audit.commit(held.lastId());
                 test.awaitStatus("the results' trim", status -> isTrimmed(status, RESULTS));
             }
+        }
+    }
+
+    @Test
+    void aGroupThatIsAddedAfterARestoreStartsItsTopicsInThatGeneration(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            test.up("--replicas 1 --kafka " + kafka.bootstrap());
+            String restore = "restore --accept-data-loss --from " + folder.resolve("backup");
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("backup"));
+            test.ok("down");
+            test.ok(restore);
+            test.ok("up");
+            String oldFile = Files.readString(Cluster.fileIn(test.dir()));
+
+            RestoreTest.growAndTrade(test);
+            RestoreTest.assertInSecondGeneration(test);
+
+            // This group's topic stays empty.
+            test.ok("add-group matching");
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("later"));
+            test.ok("down");
+            test.ok("restore --accept-data-loss --from " + folder.resolve("later"));
+            test.ok("up");
+            test.ok("verify");
+            assertThat(test
+                            .awaitStatus(
+                                    "results-3",
+                                    status -> status.stream("results-3").isPresent())
+                            .stream("results-3")
+                            .orElseThrow()
+                            .lastId())
+                    .isEqualTo(Generations.start(2));
+
+            test.ok("down");
+            Files.writeString(Cluster.fileIn(test.dir()), oldFile);
+            test.run(restore).failedWith(1, "holds changes-2, whose group");
         }
     }
 

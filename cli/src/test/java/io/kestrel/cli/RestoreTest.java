@@ -85,11 +85,7 @@ class RestoreTest {
                     var trader = new TestTrader(cluster, cluster.tradeKey(1))) {
                 assertThat(trader.buy(1, 1, 1)).isEqualTo(Outcome.ACCEPTED);
             }
-            local.ok("add-group matching");
-            local.ok("add-group oms");
-            local.ok("add-accounts --from 21 --to 22 --oms-group 2");
-            local.ok("add-instrument --instrument 5 --symbol LATE --matching-group 2");
-            trade(local);
+            growAndTrade(local);
             local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
             local.awaitStatus(
                     "the bus to trim the withdrawal",
@@ -116,6 +112,28 @@ class RestoreTest {
             local.ok("add-instrument --instrument 5 --symbol LATE --matching-group 2");
             trade(local);
             local.ok("verify");
+        }
+    }
+
+    @Test
+    void aGroupThatIsAddedAgainPublishesNoIdASecondTime() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restore = "restore --accept-data-loss" + backUp(local);
+            Path oldFile = copyOfSite(local, "old");
+            growAndTrade(local);
+            local.ok("down");
+            Files.copy(oldFile, Cluster.fileIn(local.dir()), StandardCopyOption.REPLACE_EXISTING);
+            for (String node : List.of("oms-2-a", "matching-2-a")) {
+                IoUtil.delete(local.dir().resolve("data/" + node).toFile(), false);
+            }
+
+            local.run(restore).failedWith(1, "holds changes-2, whose group");
+            local.ok("down");
+            local.ok(restore + " --bus-lost");
+            local.ok("up");
+            local.ok("repair-bus");
+            growAndTrade(local);
+            assertInSecondGeneration(local);
         }
     }
 
@@ -163,6 +181,25 @@ class RestoreTest {
         return local.ok("verify").stream()
                 .filter(line -> line.contains("ledger-1") && line.contains("trades-1"))
                 .toList();
+    }
+
+    static void growAndTrade(TestCluster local) throws IOException {
+        local.ok("add-group matching");
+        local.ok("add-group oms");
+        local.ok("verify");
+        local.ok("add-accounts --from 21 --to 22 --oms-group 2");
+        local.ok("add-instrument --instrument 5 --symbol LATE --matching-group 2");
+        trade(local);
+    }
+
+    static void assertInSecondGeneration(TestCluster local) throws IOException {
+        try (Cluster cluster = local.open()) {
+            for (String stream : List.of("results-2", "trades-2", "changes-2")) {
+                assertThat(cluster.status().stream(stream).orElseThrow().lastId())
+                        .isGreaterThan(Generations.start(2));
+            }
+        }
+        assertThat(local.ok("statement --account 21")).anyMatch(row -> row.contains(",2-2-"));
     }
 
     /** In the groups that are younger than the backup. */

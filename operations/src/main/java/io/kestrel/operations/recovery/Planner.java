@@ -60,6 +60,7 @@ public final class Planner {
     public Plan withTheBus(Choices choices) throws IOException {
         requireStopped(node -> !outlivesRestore(node));
         requireBus();
+        requireEveryStreamInTheFile();
         GenerationSearch generations = new GenerationSearch(cluster, backup);
         Map<String, Positions> heard = new LastWord(cluster).hear();
         askLedgers();
@@ -207,7 +208,7 @@ public final class Planner {
         long seenId = Math.max(
                 stream.last().id(),
                 readers.values().stream().mapToLong(id -> id).max().orElse(0));
-        if (tailId < seenId) {
+        if (tailId < seenId && !cluster.isAwaitingFirstMessage(name, seenId)) {
             throw new KestrelException("the bus has lost " + Wiring.range(tailId, seenId) + " of " + name
                     + ", so it cannot prove what was published. Stop every node, and add --bus-lost.");
         }
@@ -230,7 +231,11 @@ public final class Planner {
         } else if (!bus.tail().equals(stream.last())) {
             missing.add(name + ": the bus has other messages than the backup through ID " + tailId);
         }
-        return bus.tail();
+        // An empty topic does not show that its group was founded after a restore, and that earlier IDs may be used.
+        long generation = cluster.config().generation();
+        return tailId == 0 && generation > 1 && cluster.bus() instanceof KafkaBus
+                ? Generations.founding(generation)
+                : bus.tail();
     }
 
     private BusCall.Cursors describe(String stream) {
@@ -248,6 +253,30 @@ public final class Planner {
                             + "\nStart it; or if it is gone for good, stop every node and add --bus-lost.",
                     e);
         }
+    }
+
+    /** A group that was added again would find its old messages there, and so would their readers. */
+    private void requireEveryStreamInTheFile() throws IOException {
+        for (String stream : streamsOnTheBus()) {
+            if (!BusCall.isGuestStream(stream)
+                    && !cluster.config().publishedStreams().contains(stream)) {
+                throw new KestrelException("the bus holds " + stream + ", whose group " + cluster.file()
+                        + " lacks. Restore with a file that has that group.");
+            }
+        }
+    }
+
+    private List<String> streamsOnTheBus() throws IOException {
+        if (cluster.bus() instanceof KafkaBus kafka) {
+            return kafka.existingStreams(TIMEOUT);
+        }
+        List<String> streams = new ArrayList<>();
+        for (String bus : new Wiring(cluster.config()).ofKind("bus")) {
+            requireNonNull(new Maintenance(cluster, report).leaderOf(bus).replica())
+                    .inputs()
+                    .forEach(input -> streams.add(input.name()));
+        }
+        return streams;
     }
 
     /** A ledger that cannot open its database reports the start, which proves nothing and harms nothing. */
