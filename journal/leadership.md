@@ -75,6 +75,11 @@ Two mistakes survived the first tests:
   replication goes on over the links that the leader dialled. The simulator cut only hosts, and now blocks ports too. That
   also showed that such a node could win an election and wait for digests for good.
 
+A third showed once the rest of the system changed the simulator's timing. A closed link put the other group out of sight
+at once, and a silent one after 0.4 s. When a whole bus died and only the leader saw its links close, its followers still
+claimed to hear the bus when its 0.3 s of patience ended, and it handed over for nothing. Now both count as silence. The
+first guess, that followers redialled a returning bus sooner, was wrong. A longer patience would have slowed every real cut.
+
 ## Lost packets
 
 One lost packet can hold a TCP link up for 200 ms, twice the election timeout. Elections in 12 s with 10% of all packets

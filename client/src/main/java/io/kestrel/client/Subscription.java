@@ -103,6 +103,11 @@ public final class Subscription {
     }
 
     public boolean hasLeader() {
+        return group.hasLeader() && group.isInSight();
+    }
+
+    /** See {@link GroupLink#isInSight}. */
+    public boolean isInSight() {
         return group.isInSight();
     }
 

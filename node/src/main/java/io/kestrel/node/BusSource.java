@@ -79,7 +79,7 @@ final class BusSource implements Source, Caller.Answer {
 
     @Override
     public boolean isInSight() {
-        return subscription.hasLeader();
+        return subscription.isInSight();
     }
 
     @Override

@@ -80,6 +80,7 @@ public final class GroupLink {
     private @Nullable Members everyone;
     private @Nullable Link leader;
     private boolean standingIn;
+    private boolean everHeard;
     private long term;
     private int missedProbes = -START_PROBES;
     private long quickProbeNs;
@@ -114,9 +115,12 @@ public final class GroupLink {
         }
     }
 
-    /** Whether there is a leader, and it has been heard lately. */
+    /**
+     * Whether a leader has been heard lately. A closed link counts as a silent one, so that those who see it close and
+     * those who do not lose sight of a dead leader together.
+     */
     public boolean isInSight() {
-        return leader != null && missedProbes < LOST_PROBES;
+        return everHeard && missedProbes < LOST_PROBES;
     }
 
     public boolean hasLeader() {
@@ -191,6 +195,7 @@ public final class GroupLink {
     }
 
     private void onLeaderHeard() {
+        everHeard = true;
         missedProbes = 0;
         quickProbeNs = platform.nanoTime();
     }

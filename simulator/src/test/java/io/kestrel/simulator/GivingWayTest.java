@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader keeps its majority, but cannot serve. */
 class GivingWayTest {
@@ -122,6 +123,24 @@ class GivingWayTest {
 
         scenario.world.network().cut(gateways.subList(0, 1), List.of(leader.host()));
         scenario.waitSeconds(10);
+
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+        scenario.healAndAudit();
+    }
+
+    /** The moments span a follower's wait between two probes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40, 60, 80})
+    void aLeaderStaysAlthoughItLearnsOfADeadBusBeforeItsFollowers(int afterMs) {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        long term = scenario.statusOf(leader).term();
+        List<Host> bus = scenario.group("bus-1").hosts();
+        scenario.world.runFor(World.SECONDS + afterMs * World.MILLIS);
+
+        scenario.peersOf(leader).forEach(peer -> scenario.world.network().cut(bus, List.of(peer.host())));
+        bus.forEach(Host::crash);
+        scenario.waitSeconds(2);
 
         assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
         scenario.healAndAudit();
