@@ -42,12 +42,18 @@ class GrowthTest {
             trade(local, 1, 2, 9);
 
             assertThat(local.ok("verify")).anyMatch(line -> line.contains("each of the 2 trades of trades-2"));
-            assertThat(local.ok("balances")).contains("21,0,986,0", "21,1,1,0", "21,9,1,0", "2,0,28,0", "2,9,8,0");
+            assertThat(local.ok("balances"))
+                    .contains(
+                            "21,0,986,0,,0,986,0",
+                            "21,1,1,0,,0,1,0",
+                            "21,9,1,0,,0,1,0",
+                            "2,0,28,0,,0,28,0",
+                            "2,9,8,0,,0,8,0");
             try (Cluster cluster = local.open();
                     TestTrader late = new TestTrader(cluster, cluster.tradeKey(21))) {
                 assertThat(cluster.config().publishedStreams())
                         .map(cluster.config()::busOf)
-                        .containsExactly("bus-1", "bus-2", "bus-1", "bus-2");
+                        .containsExactly("bus-1", "bus-2", "bus-1", "bus-2", "bus-1", "bus-2");
                 assertThat(late.buy(2, 7, 1)).isEqualTo(Outcome.HALTED);
                 assertThat(cluster.venue()
                                 .groups()

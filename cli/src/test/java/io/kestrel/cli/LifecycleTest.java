@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A local cluster's life, through the commands alone. */
 class LifecycleTest {
     private static final String RESULT_COLUMNS =
-            "id,prev_id,sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity";
+            "id,prev_id,sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id";
 
     @TempDir
     Path dir;
@@ -29,9 +29,12 @@ class LifecycleTest {
             local.awaitStatus(
                     "both results on the bus",
                     status -> status.stream("results-1").orElseThrow().publishedId() == 2);
-            List<String> rows = List.of(RESULT_COLUMNS, "1,0,2,fill,1,1,1,2,1,7,3", "2,1,3,cancelled,1,2,1,,,,2");
-            assertThat(local.ok("sync --node " + local.leaderOf("matching-1") + " --stream results-1 --from 1 --to 2"))
-                    .isEqualTo(rows);
+            List<String> rows =
+                    local.ok("sync --node " + local.leaderOf("matching-1") + " --stream results-1 --from 1 --to 2");
+            assertThat(rows)
+                    .map(row -> row.replaceFirst(",[0-9]{13},", ",TIME,"))
+                    .containsExactly(
+                            RESULT_COLUMNS, "1,0,2,fill,1,1,1,2,1,7,3,TIME,1-1-1", "2,1,3,cancelled,1,2,1,,,,2,TIME,");
             assertThat(local.ok("tail --stream results-1 --from 1 --count 1")).isEqualTo(rows.subList(0, 2));
             assertUnavailable(local, "--from 1 --to 3", "(not yet written); held: IDs 1 to 2");
             assertThat(local.ok("status"))
@@ -47,7 +50,10 @@ class LifecycleTest {
             assertThat(statusJson(local).get("nodes").findValuesAsText("role")).containsOnly("down");
             local.up("");
             assertThat(local.ok("balances --account 1"))
-                    .containsExactly("account,asset,available,frozen", "1,0,79,0", "1,1,3,0");
+                    .containsExactly(
+                            "account,asset,available,frozen,symbol,decimals,available_amount,frozen_amount",
+                            "1,0,79,0,,0,79,0",
+                            "1,1,3,0,,0,3,0");
         }
     }
 

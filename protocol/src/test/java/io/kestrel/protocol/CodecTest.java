@@ -27,13 +27,20 @@ class CodecTest {
     }
 
     @Test
-    void everyShorterFrameIsMalformed() {
-        DirectBuffer whole = NodeMessage.CODEC.encode(
-                new NodeMessage.Leadership(300, true, List.of(new Member("a", new Address("host", 7400)))));
+    void everyShorterFrameIsMalformedButTheFirstVersionsWholeOne() {
+        List<Member> members = List.of(new Member("a", new Address("host", 7400)));
+        NodeMessage sent = new NodeMessage.Leadership(300, true, members, true);
+        DirectBuffer whole = NodeMessage.CODEC.encode(sent);
+        int firstVersionLength = NodeMessage.CODEC.encode(sent, 1).capacity();
 
         for (int length = 0; length < whole.capacity(); length++) {
             DirectBuffer cut = new UnsafeBuffer(whole, 0, length);
-            assertThatThrownBy(() -> NodeMessage.CODEC.decode(cut)).isInstanceOf(MalformedException.class);
+            if (length == firstVersionLength) {
+                assertThat(NodeMessage.CODEC.decode(cut))
+                        .isEqualTo(new NodeMessage.Leadership(300, true, members, false));
+            } else {
+                assertThatThrownBy(() -> NodeMessage.CODEC.decode(cut)).isInstanceOf(MalformedException.class);
+            }
         }
     }
 
