@@ -91,6 +91,7 @@ final class BenchCommand implements Callable<Integer> {
                     .run());
         }
         System.out.println();
+        figures.stages().forEach(System.out::println);
         figures.table().forEach(System.out::println);
         System.out.println(figures.line());
         return 0;

@@ -33,6 +33,7 @@ final class NodeMetrics {
         out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
         out.add(Metric.QUEUE_ITEMS, "proposals", parts.proposer().waiting());
         parts.replica().measure(out);
+        parts.proposer().stopwatch().measure(out);
         for (NodeStatus.Output stream : status.outputs()) {
             measure(stream, parts.replica().isLeading(), out);
             out.add(

@@ -233,7 +233,7 @@ final class Requests {
     }
 
     private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
-        parts.proposer().propose(command, applied -> {
+        parts.proposer().propose(command, session.scope() == Scope.NODE, applied -> {
             session.unansweredBytes -= cost;
             done.accept(applied);
         });

@@ -47,6 +47,8 @@ final class Upkeep {
             reply.accept(memory.answer());
         } else if (session.scope() != Scope.ADMIN) {
             refusal = "this needs an admin key";
+        } else if (request instanceof NodeMessage.GetEntryTimes times) {
+            reply.accept(parts.proposer().stopwatch().latest(times.stream()));
         } else if (request instanceof NodeMessage.ReadSnapshot read) {
             downloads.onRead(session, read);
         } else if (request instanceof NodeMessage.Rehearse rehearse) {

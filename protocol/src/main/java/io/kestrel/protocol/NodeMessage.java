@@ -219,6 +219,10 @@ public sealed interface NodeMessage {
     @Tag(90)
     record GetMemory(long call) implements Upkeep {}
 
+    /** Any replica answers with the {@link EntryTimes} of a stream that it has taken in, or made of gateways' batches. */
+    @Tag(100)
+    record GetEntryTimes(long call, String stream) implements Upkeep {}
+
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {
         NOT_LEADER,

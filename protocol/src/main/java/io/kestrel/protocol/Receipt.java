@@ -15,4 +15,15 @@ public record Receipt(
     public Receipt(int omsGroup, long firstSequence, int count) {
         this(omsGroup, firstSequence, count, 0);
     }
+
+    /** The last sequence that a block of receipts confirms, or zero. */
+    public static long lastSequenceIn(Block receipts) {
+        Reader message = new Reader();
+        long last = 0;
+        for (Reader messages = new Reader().wrap(receipts.messages()); messages.nextMessage(message); ) {
+            Receipt receipt = CODEC.read(message);
+            last = receipt.firstSequence + receipt.count - 1;
+        }
+        return last;
+    }
 }

@@ -39,6 +39,7 @@ public final class Replica {
     final GroupClock clock;
     final Candidacy candidacy = new Candidacy(this);
 
+    private final StateMachine machine;
     private final ReplicaMetrics metrics = new ReplicaMetrics();
 
     private Role role;
@@ -54,6 +55,7 @@ public final class Replica {
             throws IOException {
         this.platform = platform;
         this.settings = settings;
+        this.machine = machine;
         this.incarnation = platform.random().nextLong(1, Long.MAX_VALUE);
         Witness witness = new Witness(pad);
         try {
@@ -96,6 +98,7 @@ public final class Replica {
         clock.poll(nowNs);
         if (role instanceof Leader leader) {
             leader.commit(nowNs);
+            machine.onCommit(applier.commitIndex(), nowNs);
         }
         if (!stopping) {
             // The disk and the peers then work on what has arrived while this node applies.

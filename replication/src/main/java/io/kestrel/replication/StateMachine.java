@@ -34,4 +34,7 @@ public interface StateMachine {
 
     /** Replaces the state with an image, or throws and keeps the old state. */
     void restore(InputStream image) throws IOException;
+
+    /** On a leader, before entries up to this one are applied. It is for timing them, and must change no state. */
+    default void onCommit(long index, long nowNs) {}
 }

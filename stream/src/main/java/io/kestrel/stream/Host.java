@@ -27,6 +27,8 @@ public final class Host implements StateMachine {
     /** Hears what each command did. */
     public interface Observer {
         void onApplied(long index, Applied applied);
+
+        default void onCommit(long index, long nowNs) {}
     }
 
     private final Buffers buffers;
@@ -117,6 +119,11 @@ public final class Host implements StateMachine {
             buffers.named(skip.stream()).skipTo(skip.to(), skip.to());
         }
         observer.onApplied(index, refusal == null && reply == null ? Applied.DONE : new Applied(refusal, reply));
+    }
+
+    @Override
+    public void onCommit(long index, long nowNs) {
+        observer.onCommit(index, nowNs);
     }
 
     @Override

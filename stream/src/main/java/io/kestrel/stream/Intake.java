@@ -95,7 +95,7 @@ public final class Intake {
                 return;
             }
             unapplied++;
-            proposer.propose(new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, bytes));
+            proposer.propose(new LogCommand.Intake(stream, excerpt), true, applied -> onApplied(applied, bytes));
         }
 
         /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */

@@ -29,10 +29,14 @@ public final class Figures {
     private final List<Disruption> disruptions = new ArrayList<>();
     private final Map<String, Double> cores;
     private final long silenceUs;
+    private final long fromUs;
+    private final long untilUs;
 
     Figures(Benchmark benchmark, Trial.Findings findings, long fromUs, long untilUs) {
         this.benchmark = benchmark;
         this.findings = findings;
+        this.fromUs = fromUs;
+        this.untilUs = untilUs;
         for (Stage stage : Stage.values()) {
             waits.put(stage, Waits.of(findings.record(), stage, fromUs, untilUs));
         }
@@ -51,6 +55,13 @@ public final class Figures {
         }
         silenceUs = Disruption.silenceUs(findings.record(), fromUs, untilUs);
         cores = findings.cpu().cores(fromUs, untilUs);
+    }
+
+    /** Where the waits went, as tables; or nothing, on a cluster whose leaders' times cannot be joined. */
+    public List<String> stages() {
+        return findings.stages()
+                .map(stages -> stages.table(findings.record(), findings.played().samples(), fromUs, untilUs))
+                .orElse(List.of());
     }
 
     public List<String> table() {

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -61,7 +62,8 @@ public final class Trial {
             List<Scene.Mark> faults,
             CpuMeter cpu,
             ClusterStatus before,
-            ClusterStatus after) {}
+            ClusterStatus after,
+            Optional<Stages> stages) {}
 
     public Trial(ScratchCluster scratch, Tape tape, Consumer<String> log) {
         this.scratch = scratch;
@@ -141,10 +143,17 @@ public final class Trial {
         log.accept("Verifying the cluster");
         Verifier.verify(cluster, finding -> log.accept("  " + finding));
         ClusterStatus after = cluster.status();
+        Optional<Stages> stages = Stages.of(cluster, after, played.startNs());
         log.accept("Checking every answer, result, trade and balance against a reference matcher");
         CheckedRecord record = CheckedRecord.check(tape, played.record(), funding, allowed);
         return new Findings(
-                record, played, requireNonNull(director.scene).marks(), requireNonNull(director.cpu), before, after);
+                record,
+                played,
+                requireNonNull(director.scene).marks(),
+                requireNonNull(director.cpu),
+                before,
+                after,
+                stages);
     }
 
     private void save(RunRecord record) throws IOException {

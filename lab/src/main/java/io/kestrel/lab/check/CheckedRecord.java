@@ -12,6 +12,7 @@ import io.kestrel.protocol.Streams;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A record in which every answer, result, trade and balance has been found right for its tape. */
@@ -30,6 +31,15 @@ public final class CheckedRecord {
     @FunctionalInterface
     public interface Arrivals {
         void accept(int stream, long dueUs, long seenUs);
+    }
+
+    /** A request that matching took. */
+    public record Accepted(int account, long number, long sequence, long dueUs, long answeredUs) {}
+
+    /** Hears one trade, with the request that caused it. */
+    @FunctionalInterface
+    public interface Trades {
+        void accept(Accepted request, long resultId, long tradeId, long seenUs);
     }
 
     private CheckedRecord(Tape tape, RunRecord record, Answers answers) {
@@ -114,6 +124,28 @@ public final class CheckedRecord {
             case BUS -> record.matchingGroups().forEach(group -> forEachResult(group, arrivals));
             case TRADE -> record.omsGroups().forEach(group -> forEachTrade(group, arrivals));
         }
+    }
+
+    public void forEachAccepted(Consumer<Accepted> action) {
+        IntStream.range(0, tape.rows())
+                .filter(row -> answers.outcome(row) == Outcome.ACCEPTED)
+                .forEach(row -> action.accept(accepted(row)));
+    }
+
+    public void forEachTrade(Trades trades) {
+        for (int group : record.omsGroups()) {
+            for (Table.Cursor cursor = record.trades(group).cursor(); cursor.next(); ) {
+                long[] trade = cursor.row;
+                int row =
+                        requireNonNull(causes.get((int) trade[TradeRow.GROUP])).rowOf(trade[TradeRow.RESULT_ID]);
+                trades.accept(accepted(row), trade[TradeRow.RESULT_ID], trade[TradeRow.ID], trade[TradeRow.SEEN_US]);
+            }
+        }
+    }
+
+    private Accepted accepted(int row) {
+        return new Accepted(
+                tape.account(row), tape.number(row), answers.sequence(row), tape.dueUs(row), answers.answeredUs(row));
     }
 
     private void forEachResult(int group, Arrivals arrivals) {

@@ -74,6 +74,8 @@ final class Lane implements DutyCycle {
     private final Request request = new Request();
     private final Table answers = new Table(AnswerRow.COLUMNS);
     private final long[] answer = new long[AnswerRow.COLUMNS.size()];
+    private final Table samples = new Table(Samples.COLUMNS);
+    private final long[] sample = new long[Samples.COLUMNS.size()];
     private final Histogram lagUs = Waits.histogram();
     private int connected;
     private int nextRow;
@@ -116,6 +118,10 @@ final class Lane implements DutyCycle {
         return answers;
     }
 
+    Table samples() {
+        return samples;
+    }
+
     /** How late each request was handed to its connection. */
     Histogram lagUs() {
         return lagUs;
@@ -149,9 +155,20 @@ final class Lane implements DutyCycle {
             }
             if (dueUs >= scoreboard.warmUpUs()) {
                 lagUs.recordValue(nowUs - dueUs);
+                sample(tape.account(nextRow - 1), tape.number(nextRow - 1), 0, nowUs);
             }
         }
         return false;
+    }
+
+    private void sample(int account, long number, int isRead, long us) {
+        if (Samples.has(account, number)) {
+            sample[0] = account;
+            sample[1] = number;
+            sample[2] = isRead;
+            sample[3] = us;
+            samples.add(sample);
+        }
     }
 
     private void wakeAt(long dueNs, long nowNs) {
@@ -216,7 +233,9 @@ final class Lane implements DutyCycle {
         @Override
         public void onAnswer(Report report) {
             boolean accepted = report.outcome == Outcome.ACCEPTED;
-            long nowUs = (loop.nanoTime() - scoreboard.startNs()) / NS_PER_US;
+            long nowNs = loop.nanoTime();
+            long nowUs = (nowNs - scoreboard.startNs()) / NS_PER_US;
+            sample(report.account, report.request, 1, (nowNs - loop.unreadSinceNs()) / NS_PER_US);
             AnswerRow.fill(
                     answer,
                     report.account,

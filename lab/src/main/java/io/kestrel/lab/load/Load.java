@@ -77,7 +77,7 @@ public final class Load {
      * @param record has only the answers, unless the load was recording
      * @param lag how late the generator itself sent the requests; it is part of every wait
      */
-    public record Played(RunRecord record, Progress progress, Waits lag) {}
+    public record Played(RunRecord record, Progress progress, Waits lag, Samples samples, long startNs) {}
 
     private final Cluster cluster;
     private final Options options;
@@ -136,7 +136,12 @@ public final class Load {
             if (recording) {
                 office.readBalances(Holdings.on(tape), record.balances());
             }
-            return new Played(record, progress, lag);
+            return new Played(
+                    record,
+                    progress,
+                    lag,
+                    players.samples(),
+                    players.scoreboard().startNs());
         }
     }
 

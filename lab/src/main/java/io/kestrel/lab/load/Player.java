@@ -59,6 +59,7 @@ public final class Player {
         try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(answersFile)))) {
             for (Lane lane : lanes) {
                 lane.answers().send(out);
+                lane.samples().send(out);
                 send(lane.lagUs(), out);
             }
         }

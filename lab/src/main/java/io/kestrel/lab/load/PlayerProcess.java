@@ -95,13 +95,14 @@ final class PlayerProcess implements AutoCloseable {
         }
     }
 
-    void collect(Table answers, Histogram lagUs) throws IOException {
+    void collect(Table answers, Table samples, Histogram lagUs) throws IOException {
         if (process.onExit().join().exitValue() != 0) {
             throw failure();
         }
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(answersFile)))) {
             for (int lane = 0; lane < lanes.size(); lane++) {
                 answers.receive(in);
+                samples.receive(in);
                 lagUs.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(in.readNBytes(in.readInt())), 0));
             }
         }

@@ -39,6 +39,7 @@ final class Players implements AutoCloseable {
 
     private final List<PlayerProcess> processes = new ArrayList<>();
     private final Path scoreboardFile = Files.createTempFile(Path.of("/dev/shm"), "kestrel-load-", "");
+    private final Table samples = new Table(Samples.COLUMNS);
     private final Scoreboard scoreboard;
     private final int processCount;
     private final int laneCount;
@@ -106,9 +107,14 @@ final class Players implements AutoCloseable {
         processes.forEach(PlayerProcess::finish);
         Histogram lagUs = Waits.histogram();
         for (PlayerProcess process : processes) {
-            process.collect(answers, lagUs);
+            process.collect(answers, samples, lagUs);
         }
         return Waits.of(lagUs, lagUs.getMaxValue());
+    }
+
+    /** Complete once it has finished. */
+    Samples samples() {
+        return new Samples(samples);
     }
 
     @Override

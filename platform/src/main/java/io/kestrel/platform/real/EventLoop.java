@@ -52,6 +52,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private volatile boolean running = true;
     private final Pace pace = new Pace();
     private long readNs = System.nanoTime();
+    private long unreadSinceNs = readNs;
     private volatile boolean failed;
 
     /** What the loops of one program share. Only a server has keys to check. */
@@ -167,6 +168,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         network.dialLoopbackFrom(source);
     }
 
+    /** When a poll last left no socket unread. Called on the loop. */
+    public long unreadSinceNs() {
+        return unreadSinceNs;
+    }
+
     /** Waits until the loop has been closed or has failed. */
     public void awaitEnd() {
         ended.join();
@@ -277,6 +283,9 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         }
         long nowNs = nanoTime();
         readNs = nowNs;
+        if (!workLeft) {
+            unreadSinceNs = nowNs;
+        }
         pace.onPolled(nowNs, workLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.

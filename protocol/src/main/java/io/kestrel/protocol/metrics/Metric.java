@@ -23,6 +23,8 @@ public enum Metric {
     CLOCK_OFFSET_SECONDS(Type.GAUGE, "", "How far this member's wall clock is ahead of its group's time"),
     FOLLOWER_LAG_BYTES(Type.GAUGE, "follower", "How much of the leader's log a follower has not synced"),
     SYNC_SECONDS(Type.HISTOGRAM, "", "From handing entries to the disk until the loop hears that they are synced"),
+    COMMIT_SECONDS(Type.HISTOGRAM, "", "On a leader, from the arrival of a stream's entry until it is committed"),
+    APPLY_SECONDS(Type.HISTOGRAM, "", "On a leader, from the commit of a stream's entry until it is applied"),
     SYNC_AGE_SECONDS(Type.GAUGE, "", "How long the sync in progress has taken"),
     DISK_FREE_BYTES(Type.GAUGE, "", "Room on the data folder's disk"),
     PRESSURE(Type.GAUGE, "", "What the replica's disk, log and streams ask for: 0 nothing, 1 cancel-only, 2 refusal"),
