@@ -32,6 +32,9 @@ public final class Subscription {
             throw new IllegalStateException("an excerpt came to a reader of whole blocks");
         }
 
+        /** After {@link Subscription#readFor}: the bus has committed the stream through this ID. Excerpts may be ahead. */
+        default void onHeld(long lastId) {}
+
         /** The reading is over: the next message is trimmed ({@link RangeUnavailableException}) or differs. */
         void onFailure(KestrelException cause);
     }
@@ -42,6 +45,7 @@ public final class Subscription {
     private @Nullable Sink sink;
     private Chain chain = Chain.after(0);
     private int omsGroup;
+    private long generation;
     private long number;
     private boolean subscribed;
     private long retryNs;
@@ -58,12 +62,16 @@ public final class Subscription {
 
     /** Abandons any earlier reading, with the credit that it was owed, and starts where the chain stands. */
     public void read(Chain from, Sink to) {
-        readFor(0, from, to);
+        readFor(0, 0, from, to);
     }
 
-    /** Reads only the results that concern one order-management group, or everything if that is 0. */
-    public void readFor(int group, Chain from, Sink to) {
+    /**
+     * Reads only the results that concern one order-management group, or everything if that is 0. The group gets
+     * those of its own generation before the bus has committed them.
+     */
+    public void readFor(int group, long ownGeneration, Chain from, Sink to) {
         release();
+        generation = ownGeneration;
         omsGroup = group;
         chain = from;
         sink = to;
@@ -163,6 +171,10 @@ public final class Subscription {
                 onBlock(messages.block(), reader);
             } else if (message instanceof NodeMessage.Picked picked && picked.subscription() == number) {
                 onExcerpt(picked.excerpt(), reader);
+            } else if (message instanceof NodeMessage.Relayed relayed && relayed.subscription() == number) {
+                onRelayed(relayed, reader);
+            } else if (message instanceof NodeMessage.Held held && held.subscription() == number) {
+                reader.onHeld(held.lastId());
             } else if (message instanceof NodeMessage.Unavailable absent && absent.subscription() == number) {
                 onUnavailable(absent, reader);
             } else if (message instanceof NodeMessage.Rejected rejected && rejected.call() == number) {
@@ -181,6 +193,17 @@ public final class Subscription {
             if (follows(chain.advance(stream, excerpt), excerpt.windowBytes(), reader)
                     && excerpt.last().id() > excerpt.after().id()) {
                 reader.onExcerpt(excerpt);
+            }
+        }
+
+        /** Another generation's results are asked for again, until the bus has committed them or others. */
+        private void onRelayed(NodeMessage.Relayed relayed, Sink reader) {
+            if (relayed.generation() == generation) {
+                onExcerpt(relayed.excerpt(), reader);
+            } else {
+                group.send(new NodeMessage.Unsubscribe(number));
+                subscribed = false;
+                retryNs = platform.nanoTime() + RETRY_NS;
             }
         }
 

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeMessage.Absence;
 import io.kestrel.protocol.NodeMessage.Credit;
 import io.kestrel.protocol.NodeMessage.Messages;
 import io.kestrel.protocol.NodeMessage.Subscribe;
 import io.kestrel.protocol.NodeMessage.Unavailable;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +55,29 @@ class SubscriptionTest implements Subscription.Sink {
         next.say(new Messages(2, block(3, 2)));
         assertThat(ids).containsExactly(3L, 5L);
         assertThat(failures).isEmpty();
+    }
+
+    @Override
+    public void onExcerpt(Excerpt excerpt) {
+        ids.add(excerpt.last().id());
+    }
+
+    @Test
+    void takesRelayedResultsOnlyOfItsOwnGeneration() {
+        subscription.readFor(1, 2, Chain.after(0), this);
+        var leader = group.elect("a");
+        leader.heard();
+        Block results = block(0, 3);
+        Excerpt excerpt = new Excerpt(results.after(), results.last(), 0, 0, new Writer().view());
+
+        leader.say(new NodeMessage.Relayed(1, 1, excerpt));
+        subscription.poll(group.advanceMs(20));
+        assertThat(ids).isEmpty();
+        assertThat(leader.heard())
+                .containsExactly(new NodeMessage.Unsubscribe(1), new NodeMessage.SubscribeFor(2, "s", 0, 1));
+
+        leader.say(new NodeMessage.Relayed(2, 2, excerpt));
+        assertThat(ids).containsExactly(3L);
     }
 
     @ParameterizedTest

@@ -22,11 +22,13 @@ final class BusSource implements Source, Caller.Answer {
     private final Caller caller;
     private final String stream;
     private final String consumer;
+    private final long generation;
     private long sentId;
     private long committedId;
     private int repeats;
 
-    BusSource(Platform platform, List<Member> bus, Key key, String stream, String consumer) {
+    BusSource(Platform platform, List<Member> bus, Key key, String stream, String consumer, long generation) {
+        this.generation = generation;
         this.subscription = new Subscription(platform, bus, key, stream);
         this.caller = new Caller(platform, bus, key);
         this.stream = stream;
@@ -35,7 +37,7 @@ final class BusSource implements Source, Caller.Answer {
 
     @Override
     public void readAfter(Position position, Sink sink) {
-        subscription.readFor(Streams.source(consumer), Chain.after(position), new Subscription.Sink() {
+        subscription.readFor(Streams.source(consumer), generation, Chain.after(position), new Subscription.Sink() {
             @Override
             public void onExcerpt(Excerpt excerpt) {
                 sink.onExcerpt(excerpt);
@@ -47,10 +49,20 @@ final class BusSource implements Source, Caller.Answer {
             }
 
             @Override
+            public void onHeld(long lastId) {
+                sink.onHeld(lastId);
+            }
+
+            @Override
             public void onFailure(KestrelException cause) {
                 sink.onFailure(String.valueOf(cause.getMessage()));
             }
         });
+    }
+
+    @Override
+    public boolean isEarly() {
+        return true;
     }
 
     @Override

@@ -38,7 +38,10 @@ final class Feeds {
         open(
                 session,
                 request.whole(),
-                buffer -> add(session, request.subscription(), new Feed(request, buffer, session::send)));
+                buffer -> add(
+                        session,
+                        request.subscription(),
+                        new Feed(request, buffer, parts.relay(request.stream()), session::send)));
     }
 
     void onSubscribe(Session session, NodeMessage.SubscribeAccounts request) {

@@ -4,6 +4,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.Replica;
+import io.kestrel.stream.Relay;
 import java.util.Collection;
 import java.util.List;
 
@@ -44,6 +45,7 @@ final class Lead {
         }
         if (changed) {
             parts.proposer().forget();
+            parts.relays().values().forEach(Relay::forget);
             sessions.forEach(duties.requests()::forget);
             if (announced.leading()) {
                 duties.feeds().onLeadLost();

@@ -25,6 +25,7 @@ import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Repairer;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public final class Node {
         Host host = new Host(buffers, outboxes -> machineOf(settings.group(), outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
         buffers.adoptFiles();
-        parts = new Parts(platform, config, settings.group(), buffers, host, replica, proposer);
+        parts = new Parts(platform, config, settings.group(), buffers, host, replica, proposer, new HashMap<>());
         routes = new Routes(parts, new BuiltInBus(platform, config, key), bus);
         sharesCommits = parts.kind().equals("oms");
         pressures = new Pressures(parts, routes);
@@ -155,6 +156,7 @@ public final class Node {
 
     private boolean run(long nowNs) {
         port.lead.notice();
+        routes.flushIntakes();
         boolean more = replica.receive(nowNs);
         port.lead.notice();
         more |= routes.poll(nowNs);

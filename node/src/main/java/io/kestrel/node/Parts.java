@@ -7,6 +7,8 @@ import io.kestrel.replication.Replica;
 import io.kestrel.stream.Buffers;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.Proposer;
+import io.kestrel.stream.Relay;
+import java.util.Map;
 
 /** The pieces of one replica that its duties share. */
 record Parts(
@@ -16,7 +18,12 @@ record Parts(
         Buffers buffers,
         Host host,
         Replica replica,
-        Proposer proposer) {
+        Proposer proposer,
+        Map<String, Relay> relays) {
+    Relay relay(String results) {
+        return relays.computeIfAbsent(results, unused -> new Relay());
+    }
+
     String kind() {
         return Streams.kind(group);
     }

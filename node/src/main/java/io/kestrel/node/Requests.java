@@ -18,8 +18,10 @@ import io.kestrel.replication.Replica;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Relay;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -98,6 +100,8 @@ final class Requests {
         String stream = fence.stream();
         long attempt = fence.attempt();
         if (screen(session, stream, attempt, fence.epoch())) {
+            Optional<Relay> relay = relayOf(session, stream);
+            relay.ifPresent(Relay::onFenceProposed);
             propose(
                     session,
                     new LogCommand.Fence(
@@ -107,7 +111,10 @@ final class Requests {
                                     ? session.link.identity().subject()
                                     : ""),
                     charge(session, NOTHING),
-                    applied -> answer(session, stream, attempt, applied.refusal()));
+                    applied -> {
+                        relay.ifPresent(Relay::onFenceApplied);
+                        answer(session, stream, attempt, applied.refusal());
+                    });
         }
     }
 
@@ -124,18 +131,24 @@ final class Requests {
         if (block.count() == 0) {
             answer(session, stream, attempt, parts.host().inlet(stream).check(append.epoch()));
         } else {
-            propose(
-                    session,
-                    new LogCommand.Append(stream, append.epoch(), block),
-                    charge(session, block.messages()),
-                    applied -> {
-                        if (applied.refusal() == null) {
-                            confirmations.onAppended(session, tailOf(stream, attempt));
-                        } else {
-                            answer(session, stream, attempt, applied.refusal());
-                        }
-                    });
+            int cost = charge(session, block.messages());
+            Optional<Relay> relay = relayOf(session, stream);
+            relay.ifPresent(early -> early.onProposed(parts.host().inlet(stream), append.epoch(), block));
+            propose(session, new LogCommand.Append(stream, append.epoch(), block), cost, applied -> {
+                relay.ifPresent(early -> early.onApplied(parts.host().inlet(stream), applied.refusal() != null));
+                if (applied.refusal() == null) {
+                    confirmations.onAppended(session, tailOf(stream, attempt));
+                } else {
+                    answer(session, stream, attempt, applied.refusal());
+                }
+            });
         }
+    }
+
+    private Optional<Relay> relayOf(Session publisher, String stream) {
+        return publisher.scope() == Scope.NODE && stream.startsWith("results-")
+                ? Optional.of(parts.relay(stream))
+                : Optional.empty();
     }
 
     /** A node that does not lead stays silent: the caller is told of each new leader, and sends again. */

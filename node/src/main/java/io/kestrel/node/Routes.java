@@ -5,6 +5,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.BusAccess;
+import io.kestrel.stream.Holdback;
 import io.kestrel.stream.Intake;
 import io.kestrel.stream.MessageBuffer;
 import io.kestrel.stream.Proposer;
@@ -97,6 +98,7 @@ final class Routes {
                         () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes());
                 yield new Route(buffer, proposer, oldId, oldId);
             }
+            case "trades" -> new Route(buffer, proposer, List.of(toBus(buffer).behind(new Holdback(intakes))));
             default -> new Route(buffer, proposer, List.of(toBus(buffer)));
         };
     }
@@ -117,6 +119,13 @@ final class Routes {
         epoch = newEpoch;
         routes.values().forEach(route -> route.lead(epoch, parts.platform().nanoTime()));
         intakes.forEach(intake -> intake.lead(epoch != null));
+    }
+
+    /** See {@link Intake#flush}. */
+    void flushIntakes() {
+        for (Intake intake : intakes) {
+            intake.flush();
+        }
     }
 
     /** Followers poll too, to keep their standby links open. Returns whether work is left. */

@@ -69,7 +69,10 @@ public sealed interface NodeMessage {
     @Tag(41)
     record Messages(long subscription, Block block) implements NodeMessage {}
 
-    /** Follows a results stream as {@link Subscribe} does, but is sent only what concerns one order-management group. */
+    /**
+     * Follows a results stream as {@link Subscribe} does, but is sent only what concerns one order-management group. It
+     * may be {@link Relayed} results before the bus has committed them, and waits if it is ahead of the bus.
+     */
     @Tag(60)
     record SubscribeFor(long subscription, String stream, long afterId, int omsGroup) implements NodeMessage {
         public Subscribe whole() {
@@ -79,6 +82,14 @@ public sealed interface NodeMessage {
 
     @Tag(61)
     record Picked(long subscription, Excerpt excerpt) implements NodeMessage {}
+
+    /** As {@link Picked}, but the bus has only proposed these results, which are of this generation. */
+    @Tag(101)
+    record Relayed(long subscription, long generation, Excerpt excerpt) implements NodeMessage {}
+
+    /** Tells a {@link SubscribeFor} that the bus has committed its stream through this ID. */
+    @Tag(102)
+    record Held(long subscription, long lastId) implements NodeMessage {}
 
     /**
      * Follows a reports stream, but is sent only these accounts' reports, as {@link Picked}. In its excerpts each report

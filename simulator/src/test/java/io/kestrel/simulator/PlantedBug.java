@@ -29,6 +29,11 @@ enum PlantedBug {
             "request.number != getLong(account, Accounts.LAST_REQUEST) + 1",
             "(request.number - getLong(account, Accounts.LAST_REQUEST)) >>> 1 != 0"),
     PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "freed, freed - paid);", "freed, 0);"),
+    TRADE_BEFORE_ITS_RESULT("stream/Publisher", "!gate.lets(block)", "false"),
+    RELAYED_RESULT_COUNTS_AS_COMMITTED(
+            "stream/Feed",
+            "Held(request.subscription(), toldHeldId)",
+            "Held(request.subscription(), Math.max(sentId, toldHeldId))"),
     QUOTE_AT_THE_BASES_SCALE("oms/Collateral", "venue.quoteUnits(instrument)", "venue.baseUnits(instrument)"),
     AMEND_FORGETS_ITS_FILLS("matching/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
     LARGER_AMEND_KEEPS_ITS_PLACE("matching/Matcher", "open > openBefore ||", ""),

@@ -1,5 +1,7 @@
 package io.kestrel.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
@@ -14,27 +16,40 @@ public final class Feed {
     private final NodeMessage.Subscribe request;
     private final MessageBuffer buffer;
     private final Consumer<NodeMessage> reader;
-    private final Cursor cursor;
+    private Cursor cursor;
     /** Set if the reader gets only the results of one order-management group. */
     private @Nullable Writer picked;
 
+    private final @Nullable Relay relay;
     private int omsGroup;
+
+    /** Beyond the cursor's after a relayed block. */
+    private long sentId;
+
+    private long toldHeldId = -1;
     private long sentBytes;
     private long creditedBytes;
     private boolean over;
 
     public Feed(NodeMessage.Subscribe request, MessageBuffer buffer, Consumer<NodeMessage> reader) {
-        this.request = request;
-        this.buffer = buffer;
-        this.reader = reader;
-        this.cursor = new Cursor(buffer, request.afterId());
+        this(request, buffer, reader, null);
         if (request.afterId() > buffer.lastId() || (!follows() && request.lastId() > buffer.lastId())) {
             end(cursor.isTrimmed() ? NodeMessage.Absence.TRIMMED : NodeMessage.Absence.NOT_YET_WRITTEN);
         }
     }
 
-    public Feed(NodeMessage.SubscribeFor request, MessageBuffer buffer, Consumer<NodeMessage> reader) {
-        this(request.whole(), buffer, reader);
+    private Feed(
+            NodeMessage.Subscribe request, MessageBuffer buffer, Consumer<NodeMessage> reader, @Nullable Relay relay) {
+        this.request = request;
+        this.buffer = buffer;
+        this.reader = reader;
+        this.relay = relay;
+        this.cursor = new Cursor(buffer, request.afterId());
+        this.sentId = cursor.id();
+    }
+
+    public Feed(NodeMessage.SubscribeFor request, MessageBuffer buffer, Relay relay, Consumer<NodeMessage> reader) {
+        this(request.whole(), buffer, reader, relay);
         picked = new Writer();
         omsGroup = request.omsGroup();
     }
@@ -59,16 +74,43 @@ public final class Feed {
 
     /** Returns whether more could be sent at once. */
     public boolean poll() {
-        if (isOver() || cursor.id() == buffer.lastId()) {
+        if (isOver()) {
             return false;
+        }
+        boolean more = sentId < buffer.lastId() && sendCommitted();
+        if (relay != null && !isOver()) {
+            sendEarly(relay);
+        }
+        return more;
+    }
+
+    private void sendEarly(Relay from) {
+        for (Relay.Early early = from.after(sentId); early != null && hasRoom(); early = from.after(sentId)) {
+            Excerpt excerpt = Excerpt.of(early.block(), omsGroup, requireNonNull(picked));
+            sentBytes += excerpt.windowBytes();
+            sentId = excerpt.last().id();
+            reader.accept(new NodeMessage.Relayed(request.subscription(), early.generation(), excerpt));
+        }
+        if (toldHeldId < buffer.lastId() && (toldHeldId < sentId || hasRoom())) {
+            toldHeldId = buffer.lastId();
+            reader.accept(new NodeMessage.Held(request.subscription(), toldHeldId));
+        }
+    }
+
+    private boolean hasRoom() {
+        return sentBytes - creditedBytes < NodeMessage.Subscribe.WINDOW_BYTES;
+    }
+
+    private boolean sendCommitted() {
+        if (cursor.id() != sentId) {
+            cursor = new Cursor(buffer, sentId);
         }
         if (cursor.isTrimmed()) {
             end(NodeMessage.Absence.TRIMMED);
             return false;
         }
-        Block block = sentBytes - creditedBytes < NodeMessage.Subscribe.WINDOW_BYTES
-                ? cursor.next(request.lastId(), BLOCK_BYTES)
-                : null;
+        Block block = hasRoom() ? cursor.next(request.lastId(), BLOCK_BYTES) : null;
+        sentId = cursor.id();
         if (block != null && picked != null) {
             Excerpt excerpt = Excerpt.of(block, omsGroup, picked);
             sentBytes += excerpt.windowBytes();

@@ -5,6 +5,9 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Writer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** On a leader, copies its share of a results stream from the bus into the log. The inlet's tail is the cursor, committed with its effects. */
@@ -24,6 +27,7 @@ public final class Intake {
     private @Nullable Reading reading;
     private long retryNs;
     private long nextCommitNs;
+    private long heldId;
     private String trouble = "";
 
     public Intake(Platform platform, String stream, int omsGroup, Source source, Host host, Proposer proposer) {
@@ -62,9 +66,24 @@ public final class Intake {
         }
         if (leading && nowNs - nextCommitNs >= 0) {
             nextCommitNs = nowNs + COMMIT_NS;
-            source.commit(host.inlet(stream).tail().id());
+            source.commit(Math.min(host.inlet(stream).tail().id(), heldId()));
         }
         source.poll(nowNs);
+    }
+
+    /**
+     * Proposes what has been read in this turn. A receipt and its relayed results are often read together, in either
+     * order, and the receipt must be first in the log.
+     */
+    public void flush() {
+        if (reading != null) {
+            reading.proposeUnsent();
+        }
+    }
+
+    /** The bus has committed every result that has been applied, up to this one. */
+    long heldId() {
+        return source.isEarly() ? heldId : Long.MAX_VALUE;
     }
 
     private void restart(long waitNs) {
@@ -76,6 +95,7 @@ public final class Intake {
     }
 
     private final class Reading implements Source.Sink {
+        private final Deque<Excerpt> unsent = new ArrayDeque<>();
         private boolean refused;
         private boolean incomplete;
         private int unapplied;
@@ -87,7 +107,20 @@ public final class Intake {
 
         @Override
         public void onExcerpt(Excerpt excerpt) {
-            propose(excerpt, excerpt.windowBytes());
+            DirectBuffer copy = Writer.copyOf(excerpt.messages());
+            unsent.addLast(
+                    new Excerpt(excerpt.after(), excerpt.last(), excerpt.lastPickedId(), excerpt.checksum(), copy));
+        }
+
+        @Override
+        public void onHeld(long lastId) {
+            heldId = Math.max(heldId, lastId);
+        }
+
+        void proposeUnsent() {
+            for (Excerpt next = unsent.poll(); next != null; next = unsent.poll()) {
+                propose(next, next.windowBytes());
+            }
         }
 
         private void propose(Excerpt excerpt, int bytes) {

@@ -30,6 +30,12 @@ public final class Publisher {
 
     private static final long NOTABLE_REFILL = 100_000;
 
+    /** Says whether the next block may go yet. */
+    @FunctionalInterface
+    public interface Gate {
+        boolean lets(Block block);
+    }
+
     private record Sent(long lastId, int bytes) {}
 
     private final Platform platform;
@@ -38,6 +44,7 @@ public final class Publisher {
     private final String destination;
     private final Proposer proposer;
     private final TrimMargin margin;
+    private Gate gate = block -> true;
     private @Nullable Epoch epoch;
     private @Nullable Attempt attempt;
     private long retryNs;
@@ -59,6 +66,11 @@ public final class Publisher {
         this.destination = destination;
         this.proposer = proposer;
         this.margin = new TrimMargin(marginNs);
+    }
+
+    public Publisher behind(Gate newGate) {
+        gate = newGate;
+        return this;
     }
 
     /** Starts publishing under an epoch, or stops if it is null. */
@@ -154,6 +166,7 @@ public final class Publisher {
         private final Deque<Sent> unconfirmed = new ArrayDeque<>();
         private int unconfirmedBytes;
         private @Nullable Cursor cursor;
+        private @Nullable Block atGate;
         private Position fencedTail = Position.START;
         private boolean checked;
         private boolean waiting = true;
@@ -181,15 +194,26 @@ public final class Publisher {
             if (!checked && !check(cursor.position())) {
                 return false;
             }
-            Block block = unconfirmedBytes < WINDOW_BYTES ? cursor.next(Long.MAX_VALUE, BLOCK_BYTES) : null;
+            Block block = unconfirmedBytes < WINDOW_BYTES ? next(cursor) : null;
             if (block != null) {
                 unconfirmed.addLast(new Sent(block.last().id(), block.messages().capacity()));
                 unconfirmedBytes += block.messages().capacity();
                 send(block, nowNs);
             } else if (!waiting && nowNs - sinceNs > PROBE_NS) {
-                send(Block.of(requireNonNull(cursor.position()), 0, new UnsafeBuffer(new byte[0])), nowNs);
+                Position sent = atGate != null ? atGate.after() : requireNonNull(cursor.position());
+                send(Block.of(sent, 0, new UnsafeBuffer(new byte[0])), nowNs);
             }
             return block != null && block.last().id() < buffer.lastId();
+        }
+
+        private @Nullable Block next(Cursor from) {
+            Block block = atGate != null ? atGate : from.next(Long.MAX_VALUE, BLOCK_BYTES);
+            if (block != null && !gate.lets(block)) {
+                atGate = atGate != null ? atGate : block.copy();
+                return null;
+            }
+            atGate = null;
+            return block;
         }
 
         private void send(Block block, long nowNs) {

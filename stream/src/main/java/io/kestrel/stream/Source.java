@@ -25,6 +25,11 @@ public interface Source {
         return true;
     }
 
+    /** Whether it may deliver messages before they are committed. It then says when they are. */
+    default boolean isEarly() {
+        return false;
+    }
+
     /** Takes what a source reads. */
     interface Sink {
         /** The block follows the last one, and is valid only during the call. */
@@ -32,6 +37,9 @@ public interface Source {
 
         /** The same from a source that can pick out the reading group's results itself. */
         void onExcerpt(Excerpt excerpt);
+
+        /** An early source has committed the stream through this ID. */
+        default void onHeld(long lastId) {}
 
         /** The reading is over: the next message is trimmed, or differs from what the reader has seen. */
         void onFailure(String cause);

@@ -15,6 +15,7 @@ public final class Violation extends AssertionError {
         NEEDED_MESSAGES_SURVIVE,
         EXACTLY_ONCE,
         FUNDS,
+        RESULTS_BEFORE_TRADES,
         FRESH_QUERIES,
         ONE_LEADER_A_TERM,
         REPLICAS_AGREE

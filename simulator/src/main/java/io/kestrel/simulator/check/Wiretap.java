@@ -86,6 +86,8 @@ public final class Wiretap {
             check(link, subscribe.whole());
         } else if (message instanceof NodeMessage.SubscribeAccounts subscribe) {
             check(link, subscribe.whole());
+        } else if (message instanceof NodeMessage.Relayed relayed) {
+            check(link, new NodeMessage.Picked(relayed.subscription(), relayed.excerpt()));
         } else if (message instanceof NodeMessage.Picked picked) {
             Excerpt excerpt = picked.excerpt();
             StreamRecord stream =

@@ -8,7 +8,9 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Trade;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.check.Wiretap;
@@ -36,6 +38,7 @@ final class ReplicaWatch {
     private final Map<Host, Replica> replicas = new LinkedHashMap<>();
     private final Map<Host, Map<String, Long>> heardNs = new HashMap<>();
     private final Map<LogPoint, Long> digests = new HashMap<>();
+    private final Map<String, Long> committedOnBus = new HashMap<>();
     private final List<Consumer<NodeStatus>> listeners = new ArrayList<>();
 
     ReplicaWatch(World world, List<Replica> all, Wiretap wiretap, Settlement settlement, Tuning tuning) {
@@ -50,6 +53,9 @@ final class ReplicaWatch {
         wiretap.listen((link, message) -> {
             if (message instanceof NodeMessage.Append && link.identity().scope() == Scope.NODE) {
                 requireQuorum(requireNonNull(replicas.get(link.local())));
+                requireResultsFirst((NodeMessage.Append) message);
+            } else if (message instanceof NodeMessage.Held || message instanceof NodeMessage.Relayed) {
+                noteCommitted(requireNonNull(replicas.get(link.local())));
             }
         });
         sampleForever();
@@ -76,6 +82,28 @@ final class ReplicaWatch {
 
     private Map<String, Long> heardBy(Host host) {
         return heardNs.computeIfAbsent(host, ignored -> new HashMap<>());
+    }
+
+    /** What a bus node has applied is committed. Order management can have heard of it only from one that fed it. */
+    private void noteCommitted(Replica bus) {
+        bus.status()
+                .orElseThrow()
+                .inputs()
+                .forEach(
+                        input -> committedOnBus.merge(input.name(), input.tail().id(), Math::max));
+    }
+
+    private void requireResultsFirst(NodeMessage.Append append) {
+        Reader message = new Reader();
+        Reader messages = new Reader().wrap(append.block().messages());
+        while (append.stream().startsWith("trades-") && messages.nextMessage(message)) {
+            Trade trade = new Trade().read(message);
+            if (trade.resultId > committedOnBus.getOrDefault(Streams.results(trade.matchingGroup), 0L)) {
+                throw new Violation(
+                        Rule.RESULTS_BEFORE_TRADES,
+                        "trade " + trade.id() + " is published, but the bus has " + committedOnBus);
+            }
+        }
     }
 
     private void requireQuorum(Replica publisher) {

@@ -1,0 +1,26 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Trade;
+import java.util.List;
+
+/**
+ * Keeps trades unpublished until the bus has committed their results, which order management may have taken early.
+ *
+ * @param intakes by matching group, from 1
+ */
+public record Holdback(List<Intake> intakes) implements Publisher.Gate {
+    @Override
+    public boolean lets(Block trades) {
+        Trade trade = new Trade();
+        Reader message = new Reader();
+        for (Reader messages = new Reader().wrap(trades.messages()); messages.nextMessage(message); ) {
+            if (trade.read(message).matchingGroup > intakes.size()
+                    || trade.resultId > intakes.get(trade.matchingGroup - 1).heldId()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
