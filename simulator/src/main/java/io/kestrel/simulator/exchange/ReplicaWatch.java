@@ -51,9 +51,9 @@ final class ReplicaWatch {
                 .onReceive(
                         (link, frame) -> heardBy(link.local()).put(link.remote().name(), world.nowNs()));
         wiretap.listen((link, message) -> {
-            if (message instanceof NodeMessage.Append && link.identity().scope() == Scope.NODE) {
+            if (message instanceof NodeMessage.Append append && link.identity().scope() == Scope.NODE) {
                 requireQuorum(requireNonNull(replicas.get(link.local())));
-                requireResultsFirst((NodeMessage.Append) message);
+                requireResultsFirst(append);
             } else if (message instanceof NodeMessage.Held || message instanceof NodeMessage.Relayed) {
                 noteCommitted(requireNonNull(replicas.get(link.local())));
             }
