@@ -56,7 +56,7 @@ class MaintenanceTest {
                     .containsExactly("matching-1-a", "matching-1-b", "matching-1-c");
 
             Path file = Cluster.fileIn(dir);
-            Address moved = new Address("127.0.0.1", local.port() + 30);
+            Address moved = new Address("127.0.0.1", local.port() + 70);
             String old = local.process("bus-1-b").node().address().toString();
             local.ok("stop bus-1-b");
             Files.writeString(
