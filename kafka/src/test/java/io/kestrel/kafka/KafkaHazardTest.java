@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
@@ -155,7 +156,10 @@ class KafkaHazardTest extends KafkaScenario {
         first.close();
         publishAndStop(2, 200);
 
-        restartWithCopiesOf(TRANSACTION_LOG);
+        // A broker that starts on stale metadata may drop the marker as one for a deleted topic, and so not be stuck.
+        do {
+            restartWithCopiesOf(TRANSACTION_LOG);
+        } while (describe(topic).state() != TransactionState.PREPARE_ABORT);
 
         publishAndStop(3, 300);
         publishAndStop(4, 400);
@@ -309,7 +313,8 @@ class KafkaHazardTest extends KafkaScenario {
     }
 
     private TransactionDescription describe(String transactionalId) {
+        var patiently = new DescribeTransactionsOptions().timeoutMs((int) TIMEOUT.toMillis());
         return Brokers.await(
-                admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+                admin.describeTransactions(List.of(transactionalId), patiently).description(transactionalId));
     }
 }
