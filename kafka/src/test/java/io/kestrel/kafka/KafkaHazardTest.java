@@ -157,14 +157,18 @@ class KafkaHazardTest extends KafkaScenario {
         publishAndStop(2, 200);
 
         // A broker that starts on stale metadata may drop the marker as one for a deleted topic, and so not be stuck.
+        // That shows only once a leader has fenced.
+        int term = 2;
         do {
             restartWithCopiesOf(TRANSACTION_LOG);
-        } while (describe(topic).state() != TransactionState.PREPARE_ABORT);
+            term++;
+            publishAndStop(term, 100L * term);
+        } while (term < 8 && describe(topic).state() != TransactionState.PREPARE_ABORT);
 
-        publishAndStop(3, 300);
-        publishAndStop(4, 400);
+        term++;
+        publishAndStop(term, 100L * term);
         assertThat(describe(topic).state()).isEqualTo(TransactionState.PREPARE_ABORT);
-        assertTopicIsHistoryThrough(400);
+        assertTopicIsHistoryThrough(100L * term);
     }
 
     @Test
