@@ -57,9 +57,19 @@ public final class Candidacy {
             retiring = true;
             retiredNs = nowNs + (replica.role() instanceof Leader ? RETIRE_NS : 0);
         }
-        // A former leader stays until there is another, who may need its vote.
+        // A former leader stays until there is another, who may need its vote, or until nobody could be elected.
         return nowNs - retiredNs >= 0
-                || (replica.role() instanceof Leader leader ? !leader.succession.seekHeir() : replica.hasLeader());
+                || (replica.role() instanceof Leader leader
+                        ? !leader.succession.seekHeir()
+                        : replica.hasLeader() || !reachesMajority());
+    }
+
+    private boolean reachesMajority() {
+        return replica.members().stream()
+                        .filter(member ->
+                                member.name().equals(replica.name()) || replica.peers.link(member.name()) != null)
+                        .count()
+                >= replica.membership.majority();
     }
 
     boolean canStand(long nowNs) {
