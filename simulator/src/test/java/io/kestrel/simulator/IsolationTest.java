@@ -33,6 +33,21 @@ class IsolationTest {
     }
 
     @Test
+    void statusNamesATradeThatWaitsForTheBusToCommitItsResult() {
+        Scenario scenario = twoOfEach(Shape.of(3));
+        Replica oms = scenario.awaitLeader("oms-1");
+        Replica bus = scenario.awaitLeader("bus-2");
+        scenario.trade(50);
+        scenario.peersOf(bus).forEach(follower -> follower.host().pause());
+        scenario.exchange.traders().send(200);
+
+        scenario.exchange.await(
+                "a trade waits for its result",
+                () -> scenario.output(oms, "trades-1").stuck().contains("has yet to commit the results"));
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aDeadOrderManagementGroupClosesTheVenueOnlyAtTheDiskBudget() {
         Scenario scenario = twoOfEach(Shape.of(3, BUDGET_BYTES));
         scenario.group("oms-2").hosts().forEach(Host::crash);

@@ -28,6 +28,7 @@ public final class Publisher {
     /** While idle, how often to ask for the tail, which brings the consumers' progress with it. */
     private static final long PROBE_NS = 100_000_000;
 
+    private static final long LONG_AT_GATE_NS = 1_000_000_000;
     private static final long NOTABLE_REFILL = 100_000;
 
     /** Says whether the next block may go yet. */
@@ -128,6 +129,10 @@ public final class Publisher {
         if (attempt != null && attempt.cursor != null && attempt.cursor.isAtHole()) {
             return "a peer has yet to supply the messages after " + attempt.cursor.id();
         }
+        if (attempt != null && attempt.atGate != null && platform.nanoTime() - attempt.gatedNs > LONG_AT_GATE_NS) {
+            return "the bus has yet to commit the results behind the messages after "
+                    + attempt.atGate.after().id();
+        }
         return isFlowing() ? "" : trouble.isEmpty() ? "waiting for " + destination : trouble;
     }
 
@@ -167,6 +172,7 @@ public final class Publisher {
         private int unconfirmedBytes;
         private @Nullable Cursor cursor;
         private @Nullable Block atGate;
+        private long gatedNs;
         private Position fencedTail = Position.START;
         private boolean checked;
         private boolean waiting = true;
@@ -209,7 +215,10 @@ public final class Publisher {
         private @Nullable Block next(Cursor from) {
             Block block = atGate != null ? atGate : from.next(Long.MAX_VALUE, BLOCK_BYTES);
             if (block != null && !gate.lets(block)) {
-                atGate = atGate != null ? atGate : block.copy();
+                if (atGate == null) {
+                    atGate = block.copy();
+                    gatedNs = platform.nanoTime();
+                }
                 return null;
             }
             atGate = null;
