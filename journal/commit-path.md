@@ -51,7 +51,8 @@ less often shortens each sync and lengthens the wait for the next by as much. So
 cannot come in at three quarters of a floor that is the same five commits. The waits at 30,000/s and at 300,000/s are
 close (7.3 and 8.2 ms), which says so too.
 
-Only fewer commits in a row would do. We did not build either way to that.
+Only fewer commits in a row would do. We did not build either way to that at the time. The first has [since been built](overlapping-commits.md),
+and the stage times there show that the disk is not the only limit.
 
 | Overlap | Saves | Why not |
 | --- | --- | --- |
