@@ -277,21 +277,19 @@ final class Requests {
                 ? NodeMessage.Refusal.NOT_LEADER
                 : !epoch.cluster().equals(parts.config().id())
                         ? NodeMessage.Refusal.OTHER_CLUSTER
-                        : !parts.host().machine().receives(stream)
-                                        || (guest
-                                                && (pressure != Pressure.NONE
-                                                        || !Guests.hasRoom(
-                                                                parts,
-                                                                stream,
-                                                                session.link
-                                                                        .identity()
-                                                                        .subject())))
-                                ? NodeMessage.Refusal.NOT_WANTED
-                                : null;
+                        : isWanted(session, stream, guest) ? null : NodeMessage.Refusal.NOT_WANTED;
         if (refusal != null) {
             answer(session, stream, attempt, refusal);
         }
         return refusal == null;
+    }
+
+    private boolean isWanted(Session session, String stream, boolean guest) {
+        if (!parts.host().machine().receives(stream)) {
+            return false;
+        }
+        String subject = session.link.identity().subject();
+        return !guest || (pressure == Pressure.NONE && Guests.hasRoom(parts, stream, subject));
     }
 
     private void answer(Session session, String stream, long attempt, NodeMessage.@Nullable Refusal refusal) {
