@@ -86,8 +86,7 @@ public final class Feed {
 
     private void sendEarly(Relay from) {
         for (Relay.Early early = from.after(sentId); early != null && hasRoom(); early = from.after(sentId)) {
-            Excerpt excerpt = Excerpt.of(early.block(), omsGroup, requireNonNull(picked));
-            sentBytes += excerpt.windowBytes();
+            Excerpt excerpt = pick(early.block());
             sentId = excerpt.last().id();
             reader.accept(new NodeMessage.Relayed(request.subscription(), early.generation(), excerpt));
         }
@@ -95,6 +94,13 @@ public final class Feed {
             toldHeldId = buffer.lastId();
             reader.accept(new NodeMessage.Held(request.subscription(), toldHeldId));
         }
+    }
+
+    /** The reader's share of a block, counted against its window. */
+    private Excerpt pick(Block block) {
+        Excerpt excerpt = Excerpt.of(block, omsGroup, requireNonNull(picked));
+        sentBytes += excerpt.windowBytes();
+        return excerpt;
     }
 
     private boolean hasRoom() {
@@ -112,9 +118,7 @@ public final class Feed {
         Block block = hasRoom() ? cursor.next(request.lastId(), BLOCK_BYTES) : null;
         sentId = cursor.id();
         if (block != null && picked != null) {
-            Excerpt excerpt = Excerpt.of(block, omsGroup, picked);
-            sentBytes += excerpt.windowBytes();
-            reader.accept(new NodeMessage.Picked(request.subscription(), excerpt));
+            reader.accept(new NodeMessage.Picked(request.subscription(), pick(block)));
         } else if (block != null) {
             sentBytes += block.messages().capacity();
             reader.accept(new NodeMessage.Messages(request.subscription(), block));
