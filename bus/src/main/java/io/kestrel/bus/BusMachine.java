@@ -27,7 +27,7 @@ import org.agrona.DirectBuffer;
  * own streams and consumers always have room. Any other stream counts against whoever made it.
  */
 public final class BusMachine implements Machine {
-    private static final int RULES = 2;
+    private static final int RULES = 3;
 
     /** The first rules' one limit, which any key could use up. */
     private static final int FIRST_MAX_STREAMS = 1024;
@@ -91,6 +91,10 @@ public final class BusMachine implements Machine {
 
     @Override
     public void startRules(int version, long timeMs) {
+        if (version > RULES) {
+            throw new IllegalStateException("the log uses version " + version
+                    + " of the bus's rules, but this program knows only " + RULES + "; upgrade this node");
+        }
         rules = version;
     }
 
@@ -160,7 +164,7 @@ public final class BusMachine implements Machine {
     @Override
     public void restore(InputStream image) throws IOException {
         State state = STATE.read(image);
-        rules = Math.max(1, state.rules);
+        startRules(Math.max(1, state.rules), 0);
         for (Topic topic : state.topics) {
             owners.restore(topic.stream, topic.owner);
             Map<String, Long> consumers = consumersOf(topic.stream);

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.OmsMachine;
+import io.kestrel.operations.Await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,9 +29,12 @@ class RollingUpgradeTest {
             local.ok("replace-disk --erase oms-1-b");
 
             next.run(local, "restart oms-1-b oms-1-c").lines();
-            next.run(local, startRules).lines();
-            assertThat(next.run(local, "rules oms-1").lines().stream().skip(1))
-                    .allMatch(row -> row.endsWith(Integer.toString(OmsMachine.RULES_VERSION + 1)));
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.ok("rules oms-1").stream()
+                                    .skip(1)
+                                    .allMatch(row -> row.endsWith("," + (OmsMachine.RULES_VERSION + 1)))))
+                    .isTrue();
             trading.verify();
             local.ok("verify");
         }

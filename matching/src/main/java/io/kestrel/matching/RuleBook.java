@@ -13,7 +13,7 @@ final class RuleBook {
      * Raise it with any change to the results of some request, and keep the old behaviour for lower versions. Version 2
      * gives results their time.
      */
-    static final int KNOWN = 2;
+    static final int KNOWN = 3;
 
     private final LongArray started;
 
@@ -39,6 +39,10 @@ final class RuleBook {
 
     boolean isFirst() {
         return started.get(0) <= 1;
+    }
+
+    boolean hasRules3() {
+        return started.get(0) >= 3;
     }
 
     /** The version never falls. */

@@ -41,6 +41,7 @@ public final class Node {
     private final Feeds feeds;
     private final Detour detour;
     private final MemorySurvey memory;
+    private final RulesSurvey rules;
     private final Port port;
     private final Repairer repairer;
     /** Gateways read reports from followers. */
@@ -72,6 +73,7 @@ public final class Node {
         feeds = new Feeds(parts);
         detour = new Detour(parts, routes);
         memory = new MemorySurvey(parts, key);
+        rules = new RulesSurvey(parts, key);
         Upkeep upkeep = new Upkeep(parts, valve, memory, disk);
         port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::status);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
@@ -163,6 +165,7 @@ public final class Node {
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
         memory.poll(nowNs);
+        rules.poll(nowNs);
         replica.candidacy().setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
             valve.poll(nowNs);

@@ -75,7 +75,9 @@ final class Upkeep {
         }
         Rules rules = parts.host().machine().rules();
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
-            parts.proposer().propose(new LogCommand.StartRules(Rules.BASELINE), applied -> {});
+            // A new group has no members on an earlier release. Any other waits for the RulesSurvey.
+            int version = parts.host().isBlank() ? rules.known() : Rules.BASELINE;
+            parts.proposer().propose(new LogCommand.StartRules(version), applied -> {});
         }
         parts.proposer()
                 .propose(

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
-    public static final int RULES_VERSION = 2;
+    public static final int RULES_VERSION = 3;
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
@@ -211,7 +211,7 @@ public final class OmsMachine implements Machine {
         OmsReply reply = new OmsReply.Done(false);
         if (call instanceof OmsCall.Admin admin) {
             reply = administration.onChange(admin, timeMs);
-            if (admin.change() instanceof OmsChange.SetRules set && set.version() > state.venue.rulesVersion()) {
+            if (admin.change() instanceof OmsChange.SetRules set && set.version() >= state.venue.rulesVersion()) {
                 startRules(set.version(), timeMs);
             }
         } else if (call instanceof OmsCall.StoreNotes store) {
@@ -237,11 +237,17 @@ public final class OmsMachine implements Machine {
 
     @Override
     public void startRules(int version, long timeMs) {
+        int before = state.venue.rulesVersion();
         state.venue.set(Venue.RULES_VERSION, version);
         checkRules();
-        state.startRules2();
-        new ListingDraft(state).startRules2();
-        opening.start(Change.Cause.START, timeMs);
+        if (before < 3 && version >= 3) {
+            state.memory.startLayout(OmsState.LAYOUT_OF_RULES_3);
+        }
+        if (before < 2 && version >= 2) {
+            state.startRules2();
+            new ListingDraft(state).startRules2();
+            opening.start(Change.Cause.START, timeMs);
+        }
     }
 
     @Override

@@ -8,8 +8,12 @@ final class OmsState {
     private static final int OLDEST_LAYOUT = 6;
 
     static final int LAYOUT_OF_RULES_2 = 7;
+    static final int LAYOUT_OF_RULES_3 = 8;
 
     final Memory memory = new Memory(OLDEST_LAYOUT);
+    /** For arrays that must stay unchanged until the third rules start. */
+    final Memory sinceRules3 = memory.since(LAYOUT_OF_RULES_3);
+
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);
     final Holdings holdings = new Holdings(memory, accounts);

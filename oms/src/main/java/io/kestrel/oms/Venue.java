@@ -91,6 +91,10 @@ final class Venue {
         return get(RULES_VERSION) >= 2;
     }
 
+    boolean hasRules3() {
+        return get(RULES_VERSION) >= 3;
+    }
+
     /** A backup from under the first rules needs no note: the opening comes with the second. */
     void noteRestored() {
         if (hasRules2()) {

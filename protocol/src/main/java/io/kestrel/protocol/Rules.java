@@ -13,7 +13,7 @@ public record Rules(int known, int started) {
 
     /**
      * Every node that can join this one's group knows this version, so a leader starts it before anything else. Older
-     * rules only replay old logs.
+     * rules only replay old logs. Newer ones start in a new group at once, and in any other when all members know them.
      */
     public static final int BASELINE = 2;
 

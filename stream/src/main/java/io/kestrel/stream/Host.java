@@ -106,9 +106,11 @@ public final class Host implements StateMachine {
             machine.startGeneration(start.generation());
         } else if (command instanceof LogCommand.StartRules start
                 && start.version() > machine.rules().started()) {
+            if (!isBounded()) {
+                inlets.entrySet()
+                        .removeIf(inlet -> inlet.getValue().tail().id() == 0 && !machine.keepsFence(inlet.getKey()));
+            }
             machine.startRules(start.version(), timeMs);
-            inlets.entrySet()
-                    .removeIf(inlet -> inlet.getValue().tail().id() == 0 && !machine.keepsFence(inlet.getKey()));
         } else if (command instanceof LogCommand.Revoke revoke) {
             if (!isBounded() || revoked.size() < MAX_REVOKED) {
                 revoked.add(revoke.key());

@@ -21,7 +21,6 @@ import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
@@ -102,8 +101,8 @@ final class OmsBenchmark {
 
     /** Each instrument has a twin for the orders that only rest, so that the tape gives the same results with them. */
     private void setUp() {
-        oms.startRules(Rules.BASELINE, TIME_MS);
-        matcher.startRules(Rules.BASELINE, TIME_MS);
+        oms.startRules(oms.rules().known(), TIME_MS);
+        matcher.startRules(matcher.rules().known(), TIME_MS);
         change(new OmsChange.SetSupplyCap(Long.MAX_VALUE));
         change(new OmsChange.AddAccounts(new AccountRange(1, ACCOUNTS, 1)));
         change(new OmsChange.ListInstruments(IntStream.rangeClosed(1, 2 * INSTRUMENTS)
