@@ -32,7 +32,10 @@ public final class Subscription {
             throw new IllegalStateException("an excerpt came to a reader of whole blocks");
         }
 
-        /** After {@link Subscription#readFor}: the bus has committed the stream through this ID. Excerpts may be ahead. */
+        /**
+         * After {@link Subscription#readFor}: the bus has committed the stream through this ID. Excerpts may be ahead.
+         * It falls to 0 when the leader changes, since the next may have less.
+         */
         default void onHeld(long lastId) {}
 
         /** The reading is over: the next message is trimmed ({@link RangeUnavailableException}) or differs. */
@@ -158,6 +161,9 @@ public final class Subscription {
         @Override
         public void onLeaderChange() {
             subscribed = false;
+            if (sink != null) {
+                sink.onHeld(0);
+            }
             subscribe();
         }
 

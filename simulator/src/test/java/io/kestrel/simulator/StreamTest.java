@@ -34,6 +34,32 @@ class StreamTest {
         assertThat(scenario.output(leader, RESULTS).diskReads()).isGreaterThan(diskReads);
     }
 
+    @Test
+    void aBusThatHasLostItsTailGetsNoTradeAgainBeforeItsResult() {
+        var scenario = new Scenario(3);
+        Replica survivor = scenario.awaitLeader("bus-1");
+        Replica oms = scenario.awaitLeader("oms-1");
+        scenario.exchange.settlement().host().crash();
+        SimDisk.Backup old = survivor.host().disk().backup();
+        long oldId = scenario.output(survivor, "trades-1").last().id();
+        scenario.trade(200);
+        scenario.waitSeconds(1);
+        assertThat(scenario.output(survivor, "trades-1").last().id()).isGreaterThan(oldId);
+
+        scenario.group("matching-1").hosts().forEach(Host::crash);
+        scenario.replaceDisk(survivor, old);
+        scenario.peersOf(survivor).forEach(peer -> scenario.replaceDisk(peer, SimDisk.Backup.EMPTY));
+        scenario.exchange.wiretap().forgetFencesAt("bus-1");
+        scenario.group("bus-1").hosts().forEach(Host::start);
+        scenario.waitSeconds(3);
+        scenario.await(scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new));
+        scenario.waitSeconds(3);
+
+        assertThat(scenario.output(survivor, "trades-1").last().id()).isEqualTo(oldId);
+        assertThat(scenario.output(oms, "trades-1").stuck()).contains("the bus has yet to commit the results");
+        scenario.healAndAudit();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void aSuccessorWithoutItsSegmentsFinishesARefillFromAPeer(int replicas) {

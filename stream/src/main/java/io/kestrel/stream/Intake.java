@@ -27,7 +27,6 @@ public final class Intake {
     private @Nullable Reading reading;
     private long retryNs;
     private long nextCommitNs;
-    private long heldId;
     private String trouble = "";
 
     public Intake(Platform platform, String stream, int omsGroup, Source source, Host host, Proposer proposer) {
@@ -81,9 +80,15 @@ public final class Intake {
         }
     }
 
-    /** The bus has committed every result that has been applied, up to this one. */
+    /**
+     * The bus holds every result that has been applied, up to this one. A bus can lose its tail, so its word counts only
+     * while the reading that brought it goes on.
+     */
     long heldId() {
-        return source.isEarly() ? heldId : Long.MAX_VALUE;
+        if (!source.isEarly()) {
+            return Long.MAX_VALUE;
+        }
+        return reading != null && source.isInSight() ? reading.heldId : 0;
     }
 
     private void restart(long waitNs) {
@@ -99,6 +104,7 @@ public final class Intake {
         private boolean refused;
         private boolean incomplete;
         private int unapplied;
+        private long heldId;
 
         @Override
         public void onBlock(Block block) {
@@ -114,7 +120,7 @@ public final class Intake {
 
         @Override
         public void onHeld(long lastId) {
-            heldId = Math.max(heldId, lastId);
+            heldId = lastId;
         }
 
         void proposeUnsent() {

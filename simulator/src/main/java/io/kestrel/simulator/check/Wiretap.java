@@ -51,6 +51,11 @@ public final class Wiretap {
         listeners.add(listener);
     }
 
+    /** A group that has lost most of its disks may report lower tails and accept older terms than it did. */
+    public void forgetFencesAt(String group) {
+        fences.keySet().removeIf(name -> name.endsWith(" at " + group));
+    }
+
     private void onFrame(SimLink link, DirectBuffer frame) {
         if (frame.getByte(0) >= NodeMessage.FIRST_TAG
                 && (groups.containsKey(link.local()) || groups.containsKey(link.remote()))) {

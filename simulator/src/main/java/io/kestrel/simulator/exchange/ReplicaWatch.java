@@ -38,7 +38,9 @@ final class ReplicaWatch {
     private final Map<Host, Replica> replicas = new LinkedHashMap<>();
     private final Map<Host, Map<String, Long>> heardNs = new HashMap<>();
     private final Map<LogPoint, Long> digests = new HashMap<>();
-    private final Map<String, Long> committedOnBus = new HashMap<>();
+    /** By bus group and stream. */
+    private final Map<String, Map<String, Long>> committedOnBus = new HashMap<>();
+
     private final List<Consumer<NodeStatus>> listeners = new ArrayList<>();
 
     ReplicaWatch(World world, List<Replica> all, Wiretap wiretap, Settlement settlement, Tuning tuning) {
@@ -56,6 +58,8 @@ final class ReplicaWatch {
                 requireResultsFirst(append);
             } else if (message instanceof NodeMessage.Held || message instanceof NodeMessage.Relayed) {
                 noteCommitted(requireNonNull(replicas.get(link.local())));
+            } else if (message instanceof NodeMessage.ForceAdmission) {
+                forgetCommitted(requireNonNull(replicas.get(link.remote())));
             }
         });
         sampleForever();
@@ -86,11 +90,16 @@ final class ReplicaWatch {
 
     /** What a bus node has applied is committed. Order management can have heard of it only from one that fed it. */
     private void noteCommitted(Replica bus) {
+        Map<String, Long> committed = committedOnBus.computeIfAbsent(bus.group(), group -> new HashMap<>());
         bus.status()
                 .orElseThrow()
                 .inputs()
-                .forEach(
-                        input -> committedOnBus.merge(input.name(), input.tail().id(), Math::max));
+                .forEach(input -> committed.merge(input.name(), input.tail().id(), Math::max));
+    }
+
+    /** A group that is rebuilt around one member may have lost its tail. */
+    private void forgetCommitted(Replica survivor) {
+        committedOnBus.remove(survivor.group());
     }
 
     private void requireResultsFirst(NodeMessage.Append append) {
@@ -98,7 +107,8 @@ final class ReplicaWatch {
         Reader messages = new Reader().wrap(append.block().messages());
         while (append.stream().startsWith("trades-") && messages.nextMessage(message)) {
             Trade trade = new Trade().read(message);
-            if (trade.resultId > committedOnBus.getOrDefault(Streams.results(trade.matchingGroup), 0L)) {
+            String results = Streams.results(trade.matchingGroup);
+            if (committedOnBus.values().stream().noneMatch(bus -> bus.getOrDefault(results, 0L) >= trade.resultId)) {
                 throw new Violation(
                         Rule.RESULTS_BEFORE_TRADES,
                         "trade " + trade.id() + " is published, but the bus has " + committedOnBus);
