@@ -56,7 +56,8 @@ final class Pressures {
                 : route.pressure(parts.config().tuning().streamBudgetBytes()).worse(route.receiverPressure());
     }
 
-    private long reserveBytes() {
+    /** With less than this free, a disk takes only what drains the venue. */
+    long reserveBytes() {
         return Math.min(parts.config().tuning().streamBudgetBytes() / 10, 1L << 30);
     }
 }

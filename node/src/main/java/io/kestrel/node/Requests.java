@@ -173,7 +173,7 @@ final class Requests {
         } else {
             propose(
                     session,
-                    new LogCommand.Call(call.body()),
+                    new LogCommand.Call(parts.host().machine().entryFor(session.link.identity(), call.body())),
                     cost,
                     applied -> reply(session, number, requireNonNull(applied.reply())));
         }
@@ -238,6 +238,7 @@ final class Requests {
 
     private void submit(Session session, DirectBuffer batch) {
         int bytes = batch.capacity();
+        valve.onPassed(bytes);
         propose(
                 session,
                 new LogCommand.Submit(batch),

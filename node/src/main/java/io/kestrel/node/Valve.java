@@ -18,11 +18,19 @@ final class Valve {
     /** Orders that may wait for every matching group before new ones wait at the gateways instead. */
     private static final long BACKLOG_ORDERS = 100_000;
 
+    /** Refusals are logged and reported too. They may take this part of the disks' reserve, and thrice that as reports. */
+    private static final int REFUSALS_PARTS = 64;
+
+    private static final long LEAST_REFUSALS_BYTES = 64 << 10;
+
     private final Parts parts;
     private final Pressures pressures;
     private long nextNs;
     private long nextTickNs;
     private long heldUntilNs;
+
+    /** The bytes of batches that may still pass. It runs down only while the group's disks are full. */
+    private long roomBytes = Long.MAX_VALUE;
 
     Valve(Parts parts, Pressures pressures) {
         this.parts = parts;
@@ -37,9 +45,17 @@ final class Valve {
         heldUntilNs = parts.platform().nanoTime() + millis * 1_000_000L;
     }
 
+    void onPassed(int bytes) {
+        roomBytes -= bytes;
+        if (roomBytes <= 0) {
+            parts.platform().log("requests now wait unanswered, because the disks have no room for more refusals");
+        }
+    }
+
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     boolean isOpen() {
         if (parts.platform().nanoTime() - heldUntilNs < 0
+                || roomBytes <= 0
                 || !parts.replica().hasRoom()
                 || parts.replica().isLogFull()
                 || !(parts.host().machine() instanceof OmsMachine oms)) {
@@ -59,6 +75,9 @@ final class Valve {
             return;
         }
         nextNs = nowNs + EVERY_NS;
+        roomBytes = parts.replica().candidacy().groupDiskPressure() == Pressure.FULL
+                ? Math.min(roomBytes, Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS))
+                : Long.MAX_VALUE;
         set(oms, 0, pressures.overall());
         for (int group : oms.matchingGroups()) {
             set(oms, group, pressures.of(Streams.orders(Streams.source(parts.group()), group)));

@@ -74,6 +74,11 @@ public interface Machine {
      */
     String vet(Identity caller, boolean query, DirectBuffer body);
 
+    /** What enters the log for a vetted command. It depends on no state, which may change before the entry is applied. */
+    default DirectBuffer entryFor(Identity caller, DirectBuffer body) {
+        return body;
+    }
+
     /** Applies a vetted command and returns its reply. A caller who gets no reply sends it again. */
     DirectBuffer onCommand(DirectBuffer body, long timeMs);
 

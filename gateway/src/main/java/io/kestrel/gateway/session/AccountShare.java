@@ -2,22 +2,45 @@ package io.kestrel.gateway.session;
 
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Outcome;
 
 /**
- * How often one account may log on, and cause work that leads to nothing. It outlives the account's connections. An
- * account that is over its share waits, because a refusal would be one more report to keep.
+ * How often one account may log on, cause work that leads to nothing, and send requests whose reports push out everybody's
+ * older ones. It outlives the account's connections. An account that is over its share waits, because a refusal would be one more report to keep.
  */
 final class AccountShare {
     private static final long SECOND_NS = 1_000_000_000;
     private static final long LOGON_NS = SECOND_NS / 50;
     private static final long WASTE_NS = SECOND_NS / 1_000;
 
+    /** About what the reports of a request take: its answer, and the end of an order. */
+    private static final long REPORT_BYTES_PER_REQUEST = 64;
+
+    /** An account may write this part of the retained reports at once, and as much again in each period. */
+    private static final int RETENTION_PARTS = 4;
+
+    private static final long RETENTION_PERIOD_NS = 300 * SECOND_NS;
+
+    /** However few reports are retained, an account has 10,000 requests a second. */
+    private static final long MOST_REQUEST_NS = SECOND_NS / 10_000;
+
+    /** The longest that a round of its requests, cancels included, waits for this share. */
+    private static final long MOST_REQUEST_DEBT_NS = SECOND_NS / 5;
+
     private final Platform platform;
     private final Allowance logons;
     private final Allowance waste;
+    private final Allowance requests;
+    private final long requestNs;
+    private final long burstNs;
+    private long countedRequest;
+    private long countedNs;
 
-    AccountShare(Platform platform) {
+    AccountShare(Platform platform, long retentionBytes) {
+        long burstRequests = Math.max(1, retentionBytes / RETENTION_PARTS / REPORT_BYTES_PER_REQUEST);
+        this.requestNs = Math.min(MOST_REQUEST_NS, Math.max(1, RETENTION_PERIOD_NS / burstRequests));
+        this.burstNs = Math.max(5 * SECOND_NS, Math.min(RETENTION_PERIOD_NS, burstRequests * requestNs));
+        this.requests = new Allowance(platform.nanoTime(), burstNs, MOST_REQUEST_DEBT_NS);
+        this.countedNs = platform.nanoTime();
         this.platform = platform;
         this.logons = new Allowance(platform.nanoTime(), 2 * SECOND_NS, SECOND_NS);
         this.waste = new Allowance(platform.nanoTime(), 5 * SECOND_NS, 2 * SECOND_NS);
@@ -41,8 +64,26 @@ final class AccountShare {
         return waste.isSpent(platform.nanoTime());
     }
 
-    /** Whether a refusal is the trader's own doing, rather than the venue's. */
-    static boolean isOwnFault(Outcome refusal) {
-        return refusal != Outcome.CANCEL_ONLY && refusal != Outcome.HALTED && refusal != Outcome.OVERLOADED;
+    /**
+     * Counts what the account has sent through other gateways, beyond its steady rate, so that moving earns no new share.
+     * When it was sent is not known here, so a sixteenth of a whole share is left.
+     */
+    void onLoggedOn(long lastRequest) {
+        long nowNs = platform.nanoTime();
+        long elsewhereNs = Math.max(0, lastRequest - countedRequest) * requestNs - (nowNs - countedNs);
+        requests.spend(nowNs, Math.max(0, Math.min(elsewhereNs, burstNs - burstNs / 16)));
+        countedRequest = lastRequest;
+        countedNs = nowNs;
+    }
+
+    /** Counts the account's requests through this number, and returns whether more may go. */
+    boolean hasRoomAfter(long answeredRequest) {
+        long nowNs = platform.nanoTime();
+        if (answeredRequest > countedRequest) {
+            requests.spend(nowNs, (answeredRequest - countedRequest) * requestNs);
+            countedRequest = answeredRequest;
+            countedNs = nowNs;
+        }
+        return !requests.isSpent(nowNs) && !isWasteful();
     }
 }

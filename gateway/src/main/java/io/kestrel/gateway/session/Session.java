@@ -57,6 +57,8 @@ public final class Session {
 
     /** The last number used, counting requests that are still on their way to order management. */
     private long lastRequest;
+
+    private long answeredRequest;
     /** How often the trader has resent each number. A resubmitted batch also gets repeated answers, which it must not see. */
     private final Map<Long, Integer> resends = new HashMap<>();
 
@@ -289,7 +291,8 @@ public final class Session {
             }
             default -> {
                 if (delivery != null) {
-                    if (report.kind == Report.Kind.REFUSED && AccountShare.isOwnFault(report.outcome)) {
+                    answeredRequest = Math.max(answeredRequest, report.request);
+                    if (report.kind == Report.Kind.REFUSED) {
                         onWaste();
                     }
                     delivery.onLive(report.number, reader);
@@ -315,7 +318,9 @@ public final class Session {
             OmsGroup home = requireNonNull(group);
             number = report.session;
             lastRequest = report.lastRequest;
-            lane = home.submitter.lane(number, port, sessions.shareOf(account));
+            AccountShare share = sessions.shareOf(account);
+            share.onLoggedOn(lastRequest);
+            lane = home.submitter.lane(number, port, share, () -> answeredRequest);
             delivery = new Delivery(sessions, home, this, port, report.lastReport, streamId);
             boolean missedSome = logon.resume() && held.lastReport() < report.lastReport;
             long fromId = missedSome ? Math.min(held.streamId(), streamId) : streamId;

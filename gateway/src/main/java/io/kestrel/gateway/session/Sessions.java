@@ -34,12 +34,14 @@ public final class Sessions {
     private final List<OmsGroup> groups = new ArrayList<>();
     private final Int2ObjectHashMap<AccountShare> shares = new Int2ObjectHashMap<>();
     private final Key nodeKey;
+    private final long retentionBytes;
     private int longQueues;
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
         this.traffic = new Traffic(platform);
         this.nodeKey = nodeKey;
+        this.retentionBytes = config.tuning().reportRetentionBytes();
         onGrowth(config);
     }
 
@@ -109,7 +111,7 @@ public final class Sessions {
     }
 
     AccountShare shareOf(int account) {
-        return shares.computeIfAbsent(account, key -> new AccountShare(platform));
+        return shares.computeIfAbsent(account, key -> new AccountShare(platform, retentionBytes));
     }
 
     /** One trader's share of the memory for unread reports. */

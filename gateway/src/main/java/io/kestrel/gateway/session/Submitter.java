@@ -12,6 +12,7 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps it until it is applied. A new
@@ -83,8 +84,8 @@ final class Submitter implements GroupLink.Listener {
         out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + held.size());
     }
 
-    Lane lane(long session, TraderPort port, AccountShare share) {
-        return new Lane(session, port, share);
+    Lane lane(long session, TraderPort port, AccountShare share, LongSupplier answeredRequest) {
+        return new Lane(session, port, share, answeredRequest);
     }
 
     void poll(long nowNs) {
@@ -144,6 +145,7 @@ final class Submitter implements GroupLink.Listener {
         private final long session;
         private final TraderPort port;
         private final AccountShare share;
+        private final LongSupplier answeredRequest;
         private final Backlog backlog = new Backlog();
         private int roundLeftBytes;
 
@@ -157,10 +159,11 @@ final class Submitter implements GroupLink.Listener {
         private boolean awaitsResume;
         private boolean closed;
 
-        private Lane(long session, TraderPort port, AccountShare share) {
+        private Lane(long session, TraderPort port, AccountShare share, LongSupplier answeredRequest) {
             this.session = session;
             this.port = port;
             this.share = share;
+            this.answeredRequest = answeredRequest;
         }
 
         /** Returns false if paused traders have had more read from them than a gateway will hold. */
@@ -207,7 +210,9 @@ final class Submitter implements GroupLink.Listener {
 
         /** Whether more may be submitted now, in this round or in a new one. */
         private boolean hasRound() {
-            if (roundLeftBytes <= 0 && unconfirmed.everConfirmedBytes() >= roundStart && !share.isWasteful()) {
+            if (roundLeftBytes <= 0
+                    && unconfirmed.everConfirmedBytes() >= roundStart
+                    && share.hasRoomAfter(answeredRequest.getAsLong())) {
                 roundLeftBytes = ROUND_BYTES;
                 roundStart = unconfirmed.everConfirmedBytes() + unconfirmed.bytes() + batch.length();
             }

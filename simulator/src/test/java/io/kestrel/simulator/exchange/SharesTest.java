@@ -6,6 +6,7 @@ import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
@@ -20,6 +21,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Raw;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.greedy.Greed;
+import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,58 @@ class SharesTest {
 
         // It offered 40,000 a second.
         assertThat(venueOf(floor).lastReportId()).isBetween(10_000L, 30_000L);
+    }
+
+    @Test
+    void refusalsTakeABoundedPartOfFullDisks() {
+        TradingFloor floor = new TradingFloor(1, 1L << 30, 128 << 20);
+        Seat bystander = floor.logOn(BYSTANDER, WATCHED);
+        List<Host> hosts = floor.exchange.group("oms-1").hosts();
+        hosts.forEach(host -> host.disk().setNearlyFull(true));
+        floor.world.runFor(World.SECONDS);
+        Greedy greedy = new Greedy(floor.exchange, Greed.ORDERS, GREEDY, 20);
+
+        floor.world.runFor(2 * World.SECONDS);
+        bystander.order(1, true, IOC);
+        floor.await("the bystander is refused", () -> bystander.answers.size() == 1);
+        floor.world.runFor(15 * World.SECONDS);
+        long reports = venueOf(floor).lastReportId();
+        bystander.order(1, true, IOC);
+        floor.world.runFor(3 * World.SECONDS);
+
+        assertThat(venueOf(floor).lastReportId()).isEqualTo(reports).isLessThan(25_000);
+        greedy.leave();
+        hosts.forEach(host -> host.disk().setNearlyFull(false));
+        floor.await("the bystander is served", () -> bystander.answers.size() == 2);
+        assertThat(bystander.answers).containsExactly(Outcome.OVERLOADED, Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aFloodOfFundedOrdersLeavesAnAbsentTradersReportsAtWhicheverGatewayItComes() {
+        TradingFloor floor = new TradingFloor(1, 8 << 20);
+        Seat bystander = floor.logOn(BYSTANDER, WATCHED);
+        bystander.order(1, true, IOC);
+        floor.await("the order has ended", () -> bystander.reports.size() == 2);
+        bystander.session.close();
+
+        long answers = 0;
+        for (Address gateway : List.of(WATCHED, OTHER, new Address("gateway-2", 1), WATCHED, OTHER)) {
+            Seat greedy = floor.logOn(GREEDY, gateway);
+            for (long endNs = floor.world.nowNs() + World.SECONDS; floor.world.nowNs() < endNs; ) {
+                greedy.order(greedy.answers.size() + 2_000 - greedy.sent, true, IOC);
+                floor.world.runFor(10 * World.MILLIS);
+            }
+            assertThat(greedy.answers).containsOnly(Outcome.ACCEPTED);
+            answers += greedy.answers.size();
+            greedy.session.close();
+        }
+        Raw returned = floor.connect(Keys.of(Scope.TRADE, "" + BYSTANDER));
+        returned.send(new TraderMessage.Logon(1, TraderMessage.Logon.token(7, 1), true, true, 0, 0, false, 60_000));
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(returned.reportNumbers).containsExactly(1L, 2L);
+        // A burst of 50,000, and 10,000 a second, or up to twice that while it moves.
+        assertThat(answers).isBetween(90_000L, 150_000L);
     }
 
     @Test

@@ -57,7 +57,11 @@ final class TradingFloor {
 
     /** Odd accounts are in the first group, and with two groups even ones are in the second. */
     TradingFloor(int omsGroups, long reportRetentionBytes) {
-        Tuning tuning = new Tuning(100, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, 1L << 30, reportRetentionBytes);
+        this(omsGroups, reportRetentionBytes, 1L << 30);
+    }
+
+    TradingFloor(int omsGroups, long reportRetentionBytes, long budgetBytes) {
+        Tuning tuning = new Tuning(100, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, budgetBytes, reportRetentionBytes);
         Shape shape = new Shape(3, omsGroups, 1, 1, tuning);
         exchange = new Exchange(world, shape);
         ClusterConfig usual = shape.config("simulated");
@@ -153,6 +157,7 @@ final class TradingFloor {
         final List<TraderMessage.Snapshot> snapshots = new ArrayList<>();
         long lostAfter = -1;
         long lastSequence;
+        int sent;
 
         @Nullable
         CloseCause end;
@@ -163,6 +168,7 @@ final class TradingFloor {
         }
 
         void order(int count, boolean buy, TimeInForce tif) {
+            sent += count;
             for (int i = 0; i < count; i++) {
                 assertThat(session.send(request(buy, tif))).isPositive();
             }
