@@ -48,7 +48,16 @@ def in_fix(requests, report):
         accepted = body.outcome == "accepted"
         return "accepted" if accepted else "refused", order.number, 0, 0, order.quantity * accepted, 0, report.stamp
     fill = (body.lots, fill_price(body)) if body.kind == "fill" else (0, 0)
-    return body.kind, order.number, *fill, body.open, body.filled, report.stamp
+    # A replace down to what has filled is a replace in FIX, and leaves the order filled.
+    kind = "amended" if is_amended_to_its_fills(requests, body) else body.kind
+    return kind, order.number, *fill, body.open, body.filled, report.stamp
+
+
+def is_amended_to_its_fills(requests, execution):
+    if execution.kind != "cancelled" or not execution.cause:
+        return False
+    cause = requests[execution.cause - 1]
+    return cause.action == "amend" and cause.quantity <= execution.filled
 
 
 def fill_price(execution):

@@ -12,7 +12,15 @@ guess which number to aim at, and guessed wrong when the replace was refused.
 Holding the replace until the cancel's result is back would have mended the first fault, at the price of a round trip
 with no order in the book. `amend` mends both: matching subtracts, and the order keeps its number.
 
-- A total no higher than the fills cancels the order, and is reported as ExecType 4, as 0.1.0 did for a reduction.
+- A total no higher than the fills takes the order out of the book. It was first reported as ExecType 4, as 0.1.0 did for
+  a reduction. FIX's state matrices (D11 in 4.2, 13 in 4.3) say Replace and Filled, so it is now that. The test is the
+  amend's total against the fills, not the report's cause alone: a disconnect's cancel has no cause, and is put down to the
+  request that was next in line.
+- A replace once kept post-only if it named neither TimeInForce nor ExecInst. FIX says that ExecInst is never carried
+  forward, so a trader who left it out in order to take was cancelled instead.
+- A replace must name the order's latest ClOrdID, or it was made without knowing of the last one and would undo it. A
+  cancel may name any, since refusing it could only leave an unwanted order in the book.
+- A new Account takes effect with the replace. Rejecting it was the alternative, but it is only a label.
 - A replace into an IOC, FOK or market order is now rejected. It cannot be an amend, and the old way overfills.
 - Sessions that 0.1.0 stored hold chains of replaced orders. Their code stays, and an amend of such an order takes off
   the lots that its predecessors filled.
@@ -22,6 +30,26 @@ with no order in the book. `amend` mends both: matching subtracts, and the order
 A Day order needs a day's end in order management, and the venue has none. It is rejected. FIX also reads an absent
 TimeInForce as Day, but 0.1.0's manual promised good till cancelled for it, and rejecting it would stop most programs
 written from there. It keeps that meaning, and every report now says 59=1.
+
+## Units
+
+Currency, QtyType and PriceType were ignored, so an order for 1 USD of BTC-USD bought 1 BTC. Currency is what OrderQty
+counts in foreign exchange, and what Price is in for shares. Nothing tells the gateway which the trader means.
+
+| Option | Against |
+| --- | --- |
+| Take the quote's symbol as the price's currency | That is the fault itself |
+| Convert the quantity at the limit price | A new kind of order, and it would have to round |
+| Reject every Currency | Stops those who name the base, whose orders were right |
+| **Take only the base's symbol** | A trader of shares must leave Currency out |
+
+An asset can be named after its instrument was listed, so the gateway asks before it rejects for want of a name.
+
+## Requests that come again
+
+A mass cancel with PossResend was refused as a duplicate, with the only reason that every engine takes: "not supported".
+A replace that had taken effect got an OrderCancelReject. Both read as failures of requests that had worked. They now get
+the first report again and the order's status, as a new order always did.
 
 ## Fields
 

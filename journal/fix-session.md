@@ -55,6 +55,21 @@ That was not built: a save would have to stay atomic across batches.
 Sent messages cannot be kept for ever, and FIX has no acknowledgement. A TestRequest is answered only after everything
 before it, so it serves as one.
 
+## Whose clock
+
+QuickFIX/J 2.3.1 times heartbeats by the wall clock. With HeartBtInt 5, a step of 20 s under libfaketime closed the
+session, and cancel-on-disconnect then took its orders. The library has one replaceable source of time for the process,
+and reads the same method for silences and for its check of SendingTime.
+
+| Option | Against |
+| --- | --- |
+| One steady clock from the gateway's start | A gateway that starts with a wrong clock refuses every logon, even after it is corrected |
+| The same, without the check of SendingTime | An order that is minutes old would be taken |
+| Our own heartbeats | Repeats the library, and a step of over 120 s still ends the session |
+| **A steady clock for each connection, from its logon** | The source must be told whose turn it is, by a thread-local |
+
+Only the last was built. Outgoing messages are still stamped by the wall clock.
+
 ## What else went wrong
 
 - A result that is delayed behind 262,144 requests, as in a bus outage, has lost the request that caused it. A replace

@@ -69,7 +69,7 @@ class FixMeaningTest extends SharedVenue {
     }
 
     @Test
-    void aReplaceToNoMoreThanHasFilledCancels() throws Exception {
+    void aReplaceToNoMoreThanHasFilledLeavesTheOrderFilled() throws Exception {
         try (var fix = afresh(3);
                 Trader seller = venue.trader(4)) {
             String order = "55=I2 54=1 40=2 ";
@@ -80,7 +80,82 @@ class FixMeaningTest extends SharedVenue {
             fix.send("G", order + "11=b 41=a 44=100 38=10 59=3");
             fix.expect("35=9 11=b 39=1 102=99 434=2");
             fix.send("G", order + "11=c 41=a 44=99 38=4");
-            fix.expect("150=4 39=4 11=c 41=a 14=4 151=0 44=100");
+            fix.expect("150=5 39=2 11=c 41=a 38=4 14=4 151=0 44=99 6=100");
+
+            fix.send("D", order + "11=d 44=100 38=10");
+            fix.expect("150=0");
+            seller.sell(2, 100, 7, TimeInForce.IOC).get();
+            fix.expect("150=F");
+            fix.send("G", order + "11=e 41=d 44=100 38=5");
+            fix.expect("150=5 39=2 11=e 41=d 38=7 14=7 151=0");
+            fix.send("H", "11=d 55=I2 54=1");
+            fix.expect("150=I 39=2 11=e 38=7");
+        }
+        assertThat(venue.orders(3).orders()).isEmpty();
+    }
+
+    @Test
+    void aReplaceStatesTheWholeOrderAndNamesItsLatestClOrdId() throws Exception {
+        venue.processes.ok("add-instrument --instrument 10 --symbol WHOLE --base 1 --quote 0");
+        try (var fix = afresh(19);
+                Trader seller = venue.trader(20)) {
+            seller.sell(10, 110, 1, TimeInForce.GTC).get();
+            String order = "55=WHOLE 54=1 40=2 38=5 ";
+            fix.send("D", order + "11=a 44=100 18=6 1=desk-1");
+            fix.expect("150=0 18=6 1=desk-1");
+            fix.send("G", order + "11=b 41=a 44=110 1=desk-2");
+            assertThat(fix.expect("150=5 11=b 1=desk-2")).doesNotContainKey(18);
+            fix.expect("150=F 11=b 1=desk-2 14=1");
+
+            fix.send("G", order + "11=c 41=a 44=95");
+            fix.expect("35=9 11=c 41=a 39=1 102=99 434=2");
+            fix.send("G", "55=WHOLE 54=1 40=2 11=d 41=b 44=110 1=desk-3 38=" + AccessCluster.FUNDS);
+            fix.expect("35=9 11=d 58=insufficient_funds");
+            fix.send("G", order + "11=e 41=d 44=95");
+            fix.expect("35=9 11=e 102=99");
+            fix.send("G", order + "11=f 41=b 44=95");
+            fix.expect("150=5 11=f 41=b 44=95 1=desk-2");
+            fix.send("F", "11=g 41=a 55=WHOLE 54=1");
+            fix.expect("150=4 11=g");
+        }
+    }
+
+    @Test
+    void anOrderInOtherUnitsIsRejected() throws Exception {
+        venue.processes.ok("add-instrument --instrument 11 --symbol BTC-USD --base 11 --quote 0");
+        try (var fix = afresh(20)) {
+            String order = "55=BTC-USD 54=1 40=2 44=1 38=1 ";
+            fix.send("D", order + "11=a 15=BTC");
+            fix.skipTo("150=8 11=a 103=11");
+            venue.processes.ok("add-asset --asset 11 --symbol BTC --decimals 0");
+            fix.send("D", order + "11=a 15=BTC 854=0 423=2");
+            fix.expect("150=0 11=a");
+            for (String units : new String[] {"15=USD", "854=1", "423=1"}) {
+                fix.send("D", order + "11=b " + units);
+                fix.expect("150=8 11=b 103=11");
+                fix.send("G", order + "11=b 41=a " + units);
+                fix.expect("35=9 11=b 39=0 102=99");
+            }
+        }
+    }
+
+    @Test
+    void aRequestWithPossResendTakesEffectOnceAndIsNotCalledRefused() throws Exception {
+        try (var fix = afresh(16)) {
+            fix.send("q", "11=all 530=7");
+            String id = fix.skipTo("35=r 531=7").get(37);
+            String order = "55=I1 54=1 40=2 44=1 ";
+            fix.send("D", order + "11=a 38=1");
+            fix.expect("150=0");
+            fix.send("q", "97=Y 11=all 530=7");
+            fix.expect("35=r 11=all 531=7 37=" + id);
+            fix.send("q", "11=all 530=7");
+            fix.expect("35=r 11=all 531=0");
+
+            fix.send("G", order + "11=b 41=a 38=2");
+            fix.expect("150=5");
+            fix.send("G", "97=Y " + order + "11=b 41=a 38=2");
+            fix.expect("150=I 39=0 11=b 38=2");
         }
     }
 

@@ -45,13 +45,21 @@ final class Engine {
 
     private final Session session;
     private final String logon;
+    private final SessionClock clock;
     private int farSequence;
     private int farRequests;
 
     /** The first one reads the data dictionary, which takes too long for the loop. */
-    Engine(String logon, long token, MessageStore store, Application application, Responder responder)
+    Engine(
+            String logon,
+            long token,
+            SessionClock clock,
+            MessageStore store,
+            Application application,
+            Responder responder)
             throws ConfigError {
         this.logon = logon;
+        this.clock = clock;
         SessionSettings settings = new SessionSettings();
         settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
@@ -94,7 +102,7 @@ final class Engine {
         try {
             Message message = MessageUtils.parse(session, text);
             if (isWorthQueueing(message)) {
-                session.next(message);
+                timed().next(message);
             }
         } catch (InvalidMessage e) {
             // FIX has a garbled message ignored. The next one shows the gap, and it is resent.
@@ -109,14 +117,14 @@ final class Engine {
 
     /** Before the logon and after the logout the message is only stored, for the trader to ask for. */
     void send(Message message) {
-        session.send(message);
+        timed().send(message);
     }
 
     /** Sends a stored message again under a new sequence number. */
     void sendAgain(String stored) {
         Message message = parse(stored);
         message.getHeader().setBoolean(PossResend.FIELD, true);
-        session.send(message);
+        send(message);
     }
 
     /** A stored message as it is resent under its own sequence number. */
@@ -133,7 +141,7 @@ final class Engine {
     }
 
     void sendTestRequest(String id) {
-        session.generateTestRequest(id);
+        timed().generateTestRequest(id);
     }
 
     boolean isLoggedOn() {
@@ -143,7 +151,7 @@ final class Engine {
     /** Sends heartbeats, and gives up on a silent trader. */
     void tick() {
         try {
-            session.next();
+            timed().next();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -157,6 +165,11 @@ final class Engine {
         }
     }
 
+    private Session timed() {
+        clock.use();
+        return session;
+    }
+
     private Message parse(String stored) {
         try {
             return MessageUtils.parse(session, stored);
@@ -165,13 +178,14 @@ final class Engine {
         }
     }
 
+    /** An engine logs out if OrigSendingTime is the later one, as it could be once a clock has been set back. */
     private static String asDuplicate(Message message) {
         Message.Header header = message.getHeader();
         header.setBoolean(PossDupFlag.FIELD, true);
-        header.setString(
-                OrigSendingTime.FIELD,
-                header.getOptionalString(SendingTime.FIELD).orElseThrow());
+        String first = header.getOptionalString(SendingTime.FIELD).orElseThrow();
         header.setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
+        String now = header.getOptionalString(SendingTime.FIELD).orElseThrow();
+        header.setString(OrigSendingTime.FIELD, first.compareTo(now) < 0 ? first : now);
         return message.toString();
     }
 

@@ -134,8 +134,14 @@ record Executions(Tickets tickets, Replies replies) {
     }
 
     private Message onCancelled(Report report) {
-        Ticket order = updated(report, report.quantity);
         Ticket cause = causeOf(report);
+        if (cause != null && cause.request.action == Action.AMEND && cause.request.quantity <= report.filled) {
+            // In FIX the replace has lowered OrderQty to CumQty, which leaves the order filled.
+            Ticket filled = updated(report, 0);
+            filled.request.price = cause.request.price;
+            return replaced(filled, cause, report);
+        }
+        Ticket order = updated(report, report.quantity);
         if (cause != null && cause.request.action == Action.REPLACE) {
             order.end(Ticket.REPLACED);
             order.amendment = cause.number();
@@ -151,13 +157,18 @@ record Executions(Tickets tickets, Replies replies) {
 
     private Message onAmended(Report report) {
         Ticket order = updated(report, report.open);
-        Ticket cause = finish(causeOf(report));
+        Ticket cause = causeOf(report);
         if (cause == null) {
             keep(order);
             Message restated = replies.execution(order, ExecType.RESTATED, report);
             restated.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
             return restated;
         }
+        return replaced(order, cause, report);
+    }
+
+    private Message replaced(Ticket order, Ticket cause, Report report) {
+        finish(cause);
         tickets.rename(order, cause);
         keep(order);
         return caused(replies.execution(order, ExecType.REPLACED, report), cause);

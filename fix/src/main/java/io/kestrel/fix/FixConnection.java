@@ -3,6 +3,8 @@ package io.kestrel.fix;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.gateway.session.Listings;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
@@ -22,6 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.Message;
+import quickfix.field.Currency;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
@@ -58,6 +61,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     private long replayThrough;
 
     private boolean open;
+    private boolean awaitingAssets;
     private boolean awaitingPeerClose;
     private boolean peerClosed;
 
@@ -119,7 +123,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         }
         try {
             Conversation loaded = stored.get();
-            Engine engine = new Engine(logon, token, loaded.store, loaded, loaded.outbox);
+            Engine engine = new Engine(logon, token, SessionClock.ofSystem(), loaded.store, loaded, loaded.outbox);
             return () -> resume(loaded, engine, loggedOn);
         } catch (MalformedException e) {
             return () -> fail("cannot read the FIX session: " + e.getMessage());
@@ -166,12 +170,37 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     @Override
     protected boolean isReady() {
-        return open && !isClosed() && conversation().takesMessages();
+        return open && !awaitingAssets && !isClosed() && conversation().takesMessages();
     }
 
     @Override
     protected String symbolOf(String message) {
         return Engine.field(message, Symbol.FIELD);
+    }
+
+    /** A Currency must name the instrument's base, which may have been named since the instrument was listed. */
+    @Override
+    protected boolean lookUp(String message) {
+        if (super.lookUp(message)) {
+            return true;
+        }
+        if (Engine.field(message, Currency.FIELD).isEmpty()) {
+            return false;
+        }
+        Listings listings = session().listings();
+        Listed listed = listings.of(symbolOf(message));
+        if (!listings.baseSymbol(listed).isEmpty()) {
+            return false;
+        }
+        awaitingAssets = true;
+        session().query(new OmsCall.GetAssets(listed.base()), reply -> {
+            if (reply instanceof OmsReply.Assets page) {
+                listings.learn(page.assets());
+            }
+            awaitingAssets = false;
+            serveSoon();
+        });
+        return true;
     }
 
     @Override

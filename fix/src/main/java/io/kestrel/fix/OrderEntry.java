@@ -3,7 +3,6 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.TimeInForce;
 import java.util.function.Consumer;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
@@ -90,7 +89,7 @@ final class OrderEntry {
         try {
             Rejection.unless(namesake == null, OrdRejReason.DUPLICATE_ORDER, DUPLICATE);
             Rejection.unless(!isFull(), OrdRejReason.ORDER_EXCEEDS_LIMIT, FULL);
-            OrderTerms terms = OrderTerms.of(message, replies.listings(), TimeInForce.GTC);
+            OrderTerms terms = OrderTerms.of(message, replies.listings());
             terms.writeTo(ticket.request);
             ticket.market = terms.market();
             submit(ticket);
@@ -109,9 +108,15 @@ final class OrderEntry {
     private void onAmendment(Message message, Action action) throws FieldNotFound {
         Ticket ticket = ticket(message, action);
         ticket.origClOrdId = message.getString(OrigClOrdID.FIELD);
+        Ticket namesake = tickets.named(ticket.clOrdId);
+        Ticket earlier = tickets.orderOf(namesake);
+        if (earlier != null && isPossResend(message)) {
+            answers.accept(replies.execution(earlier, ExecType.ORDER_STATUS));
+            return;
+        }
         Ticket order = tickets.orderOf(tickets.named(ticket.origClOrdId));
         try {
-            Rejection.unless(tickets.named(ticket.clOrdId) == null, CxlRejReason.DUPLICATE_CLORDID_RECEIVED, DUPLICATE);
+            Rejection.unless(namesake == null, CxlRejReason.DUPLICATE_CLORDID_RECEIVED, DUPLICATE);
             if (order == null) {
                 throw new Rejection(CxlRejReason.UNKNOWN_ORDER, "unknown OrigClOrdID");
             }
@@ -119,7 +124,7 @@ final class OrderEntry {
             Rejection.unless(isAbout(message, order), CxlRejReason.OTHER, "Symbol and Side must be the order's");
             ticket.request.target = order.number();
             if (action == Action.AMEND) {
-                amend(ticket, order, termsOfReplace(message, order));
+                amend(ticket, order, termsOfReplace(message));
             } else {
                 cancel(ticket, order);
             }
@@ -150,9 +155,9 @@ final class OrderEntry {
         }
     }
 
-    private OrderTerms termsOfReplace(Message message, Ticket order) throws FieldNotFound, Rejection {
+    private OrderTerms termsOfReplace(Message message) throws FieldNotFound, Rejection {
         try {
-            return OrderTerms.of(message, replies.listings(), order.request.tif);
+            return OrderTerms.of(message, replies.listings());
         } catch (Rejection e) {
             throw new Rejection(CxlRejReason.OTHER, e.text());
         }
@@ -164,6 +169,10 @@ final class OrderEntry {
                 tickets.unfinished(order.amendment) == null,
                 CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
                 "an earlier replace is pending");
+        Rejection.unless(
+                ticket.origClOrdId.equals(order.liveClOrdId),
+                CxlRejReason.OTHER,
+                "OrigClOrdID must be the order's latest ClOrdID");
         Rejection.unless(!isFull(), CxlRejReason.OTHER, FULL);
         Rejection.unless(
                 OrderTerms.rests(terms.tif()), CxlRejReason.OTHER, "only a limit order that rests can replace another");
@@ -179,14 +188,29 @@ final class OrderEntry {
     private void onMassCancel(Message message) throws FieldNotFound {
         Ticket ticket = ticket(message, Action.CANCEL_ALL);
         ticket.origClOrdId = message.getString(MassCancelRequestType.FIELD);
+        Ticket namesake = tickets.named(ticket.clOrdId);
+        if (namesake != null && namesake.request.action == Action.CANCEL_ALL && isPossResend(message)) {
+            answerAgain(namesake);
+            return;
+        }
         try {
-            Rejection.unless(tickets.named(ticket.clOrdId) == null, Replies.MASS_CANCEL_REFUSED, DUPLICATE);
+            Rejection.unless(namesake == null, Replies.MASS_CANCEL_REFUSED, DUPLICATE);
             Rejection.unless(
                     !isFull() || tickets.pendingMassCancels() < LEAST_MASS_CANCELS, Replies.MASS_CANCEL_REFUSED, FULL);
             ticket.request.instrument = instrumentOf(message);
             submit(ticket);
         } catch (Rejection e) {
             answers.accept(replies.massCancelReject(ticket, e.reason, e.text()));
+        }
+    }
+
+    /** While the mass cancel is pending, the report that is to come answers both. */
+    private void answerAgain(Ticket massCancel) {
+        if (massCancel.accepted) {
+            answers.accept(replies.massCancelReport(massCancel));
+        } else if (massCancel.done) {
+            answers.accept(replies.massCancelReject(
+                    massCancel, Replies.MASS_CANCEL_REFUSED, "it was refused before, or its report is lost"));
         }
     }
 

@@ -7,6 +7,7 @@ import io.kestrel.protocol.TimeInForce;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.CashOrderQty;
+import quickfix.field.Currency;
 import quickfix.field.DiscretionInst;
 import quickfix.field.EffectiveTime;
 import quickfix.field.ExecInst;
@@ -21,6 +22,8 @@ import quickfix.field.OrderPercent;
 import quickfix.field.OrderQty;
 import quickfix.field.PegOffsetValue;
 import quickfix.field.Price;
+import quickfix.field.PriceType;
+import quickfix.field.QtyType;
 import quickfix.field.Side;
 import quickfix.field.StopPx;
 import quickfix.field.Symbol;
@@ -47,13 +50,14 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
     };
 
     /** A rejection's reason is an OrdRejReason. */
-    static OrderTerms of(Message order, Listings listings, TimeInForce usualTif) throws FieldNotFound, Rejection {
+    static OrderTerms of(Message order, Listings listings) throws FieldNotFound, Rejection {
         Listed listed = listings.of(order.getString(Symbol.FIELD));
         Rejection.unless(listed.id() != 0, OrdRejReason.UNKNOWN_SYMBOL, "unknown symbol");
         char side = order.getChar(Side.FIELD);
         supported(side == Side.BUY || side == Side.SELL, "Side must be 1 (buy) or 2 (sell)");
         char type = order.getChar(OrdType.FIELD);
         supported(type == OrdType.LIMIT || type == OrdType.MARKET, "OrdType must be 2 (limit) or 1 (market)");
+        requireOwnUnits(order, listings.baseSymbol(listed));
         supported(order.isSetField(Price.FIELD), "Price is needed; in a market order it is the worst you accept");
         long price = listed.ticks(order.getString(Price.FIELD));
         Rejection.unless(price > 0, OrdRejReason.OTHER, "Price must be a positive multiple of " + listed.price(1));
@@ -68,7 +72,7 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
             }
         }
         boolean market = type == OrdType.MARKET;
-        return new OrderTerms(listed.id(), side == Side.BUY, market, tifOf(order, market, usualTif), price, lots);
+        return new OrderTerms(listed.id(), side == Side.BUY, market, tifOf(order, market), price, lots);
     }
 
     static boolean rests(TimeInForce tif) {
@@ -83,14 +87,27 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
         request.quantity = lots;
     }
 
-    private static TimeInForce tifOf(Message order, boolean market, TimeInForce usual) throws FieldNotFound, Rejection {
+    /** OrderQty counts the base asset, and Price is for one of it. An order that says otherwise means another trade. */
+    private static void requireOwnUnits(Message order, String base) throws FieldNotFound, Rejection {
+        supported(
+                !order.isSetField(QtyType.FIELD) || order.getInt(QtyType.FIELD) == QtyType.UNITS,
+                "QtyType must be 0 (units)");
+        supported(
+                !order.isSetField(PriceType.FIELD) || order.getInt(PriceType.FIELD) == PriceType.PER_UNIT,
+                "PriceType must be 2 (per unit)");
+        if (order.isSetField(Currency.FIELD)) {
+            supported(!base.isEmpty(), "Currency must be absent: the base asset has no symbol");
+            supported(order.getString(Currency.FIELD).equals(base), "Currency must be the base, " + base);
+        }
+    }
+
+    private static TimeInForce tifOf(Message order, boolean market) throws FieldNotFound, Rejection {
         TimeInForce tif = switch (order.getOptionalString(TIME_IN_FORCE).orElse("")) {
-            case "" -> usual;
             case "0" -> {
                 supported(market, "there is no trading day; use TimeInForce 1, 3 or 4");
                 yield TimeInForce.IOC;
             }
-            case "1" -> TimeInForce.GTC;
+            case "", "1" -> TimeInForce.GTC;
             case "3" -> TimeInForce.IOC;
             case "4" -> TimeInForce.FOK;
             default -> throw unsupported("TimeInForce must be 1, 3 or 4");

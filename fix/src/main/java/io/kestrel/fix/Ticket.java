@@ -27,7 +27,7 @@ final class Ticket {
     /** The ClOrdID that the request named. For a mass cancel, its MassCancelRequestType. */
     String origClOrdId = "";
 
-    /** The Account field that the order came with, or empty. */
+    /** The Account field of the request, or of the order's latest replace that had one; or empty. */
     String account = "";
 
     /** Made by 0.1.0, whose OrderIDs were bare request numbers. They stay as they were published. */
@@ -139,9 +139,7 @@ final class Ticket {
             TEXT.write(cost.toString(), out);
             TEXT.write(carriedCost.toString(), out);
         }
-        if (!bareId) {
-            TEXT.write(account, out).varint(generation);
-        }
+        TEXT.write(account, out).varint(generation);
         return out.view();
     }
 
@@ -167,7 +165,8 @@ final class Ticket {
             ticket.cost = new BigInteger(TEXT.read(in));
             ticket.carriedCost = new BigInteger(TEXT.read(in));
         }
-        if (!ticket.bareId) {
+        // 0.1.0's tickets end here.
+        if (in.remaining() > 0) {
             ticket.account = TEXT.read(in);
             ticket.generation = in.count();
         }

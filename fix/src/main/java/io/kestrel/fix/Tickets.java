@@ -120,6 +120,9 @@ final class Tickets {
         if (replace.request.hasPrice()) {
             order.request.tif = replace.request.tif;
         }
+        if (!replace.account.isEmpty()) {
+            order.account = replace.account;
+        }
     }
 
     /** Forgets an unfinished ticket, whose number another client has used. */

@@ -43,6 +43,19 @@ class TicketsTest {
         assertThat(keeper.storedBytes()).isLessThan(8_000);
     }
 
+    @Test
+    void anOrderFromTheFirstReleaseKeepsTheAccountOfAReplace() {
+        Ticket order = order(1);
+        order.bareId = true;
+        Ticket replace = order(2);
+        replace.account = "desk-2";
+        tickets.rename(order, replace);
+
+        Ticket stored = Ticket.decode(order.encode());
+        assertThat(stored.account).isEqualTo("desk-2");
+        assertThat(stored.bareId).isTrue();
+    }
+
     private void finish(int orders) {
         for (int number = 1; number <= orders; number++) {
             Ticket order = order(number);

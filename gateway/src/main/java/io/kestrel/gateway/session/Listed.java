@@ -8,9 +8,10 @@ import java.math.RoundingMode;
 import java.util.regex.Pattern;
 
 /** An instrument as people see it: a symbol, and exact decimals in place of ticks and lots. */
-public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int matchingGroup, boolean retired) {
+public record Listed(
+        int id, String symbol, BigDecimal tick, BigDecimal lot, int base, int matchingGroup, boolean retired) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0, false);
+    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0, 0, false);
 
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40}");
 
@@ -24,6 +25,7 @@ public record Listed(int id, String symbol, BigDecimal tick, BigDecimal lot, int
                 one.symbol(),
                 new BigDecimal(one.tick()),
                 new BigDecimal(one.lot()),
+                one.base(),
                 one.matchingGroup(),
                 retired);
     }

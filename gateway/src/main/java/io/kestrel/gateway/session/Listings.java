@@ -1,10 +1,12 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -13,6 +15,7 @@ public final class Listings {
     private final OmsGroup group;
     private final Map<String, Listed> bySymbol = new HashMap<>();
     private final Map<Integer, Listed> byId = new HashMap<>();
+    private final Map<Integer, String> assetSymbols = new HashMap<>();
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
 
@@ -27,6 +30,18 @@ public final class Listings {
 
     public Listed of(int id) {
         return byId.getOrDefault(id, Listed.UNKNOWN);
+    }
+
+    /** Empty if the base had no name when it was last heard of. */
+    public String baseSymbol(Listed listed) {
+        return assetSymbols.getOrDefault(listed.base(), "");
+    }
+
+    /** An asset is named once, so a late answer cannot undo a newer one. */
+    public void learn(List<Asset> assets) {
+        assets.stream()
+                .filter(asset -> !asset.symbol().isEmpty())
+                .forEach(asset -> assetSymbols.put(asset.id(), asset.symbol()));
     }
 
     /** Whether a refresh could find another instrument for the symbol. */
@@ -58,6 +73,7 @@ public final class Listings {
                 throw new IllegalStateException(
                         "order management does not give this gateway its instruments: " + reply);
             }
+            learn(page.assets());
             int lastId = id;
             for (OmsReply.Listing listing : page.listings()) {
                 Instrument one = listing.instrument();

@@ -145,6 +145,16 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         serveSoon();
     }
 
+    /** Asks, once for each message, about whatever it names that may be new here. Returns whether it has asked. */
+    protected boolean lookUp(M message) {
+        String symbol = symbolOf(message);
+        if (symbol.isEmpty() || !session().listings().mayBeStale(symbol)) {
+            return false;
+        }
+        refreshListings(() -> {});
+        return true;
+    }
+
     /** Holds messages back until the instruments are up to date. */
     protected final void refreshListings(Runnable then) {
         awaitingListings = true;
@@ -267,12 +277,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 serveSoon();
                 return;
             }
-            String symbol = symbolOf(inbox.element());
-            if (!headLookedUp && !symbol.isEmpty() && session().listings().mayBeStale(symbol)) {
-                headLookedUp = true;
-                refreshListings(() -> {});
-            } else {
-                headLookedUp = false;
+            headLookedUp = !headLookedUp && lookUp(inbox.element());
+            if (!headLookedUp) {
                 onMessage(inbox.remove());
             }
         }
