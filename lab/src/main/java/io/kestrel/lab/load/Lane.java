@@ -13,7 +13,7 @@ import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.load.Scoreboard.Counter;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
-import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
@@ -26,6 +26,8 @@ import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -60,6 +62,15 @@ final class Lane implements DutyCycle {
 
     private static final long NS_PER_US = 1_000;
 
+    /**
+     * What a lane plays against.
+     *
+     * @param accounts how many there are, in this lane or not
+     * @param complaints hears why the first connection that failed did
+     */
+    record Target(
+            int accounts, IntFunction<Key> keys, IntFunction<List<Address>> gateways, Consumer<String> complaints) {}
+
     private final int index;
     private final Tape tape;
     private final boolean inOrder;
@@ -67,7 +78,7 @@ final class Lane implements DutyCycle {
     private final EventLoop loop;
     private final TraderLoop traders;
     private final TraderOptions options;
-    private final GatewayChoice gateways;
+    private final Target target;
     private final Runnable onConnected;
     private final List<Key> keys;
     private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
@@ -89,8 +100,7 @@ final class Lane implements DutyCycle {
             boolean inOrder,
             Scoreboard scoreboard,
             EventLoop loop,
-            Cluster cluster,
-            GatewayChoice gateways,
+            Target target,
             Runnable onConnected) {
         this.onConnected = onConnected;
         this.index = index;
@@ -102,12 +112,11 @@ final class Lane implements DutyCycle {
                 (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
         loop.execute(() -> loop.dialLoopbackFrom(source));
         traders = new TraderLoop(loop);
-        int heartbeatMs =
-                Math.max(TraderOptions.DEFAULT.heartbeatMs(), cluster.config().accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
+        int heartbeatMs = Math.max(TraderOptions.DEFAULT.heartbeatMs(), target.accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
         options = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24).withHeartbeatMs(heartbeatMs);
-        this.gateways = gateways;
+        this.target = target;
         keys = IntStream.of(new TapeIndex(tape).accounts())
-                .mapToObj(cluster::tradeKey)
+                .mapToObj(target.keys())
                 .toList();
         boolean busy = tape.rows() > BUSY_REQUESTS_PER_MS * keys.size() * Math.max(1_000, tape.lengthUs() / 1_000);
         loop.pace(inOrder ? 0 : busy ? BUSY_PACE_NS : PACE_NS);
@@ -216,7 +225,8 @@ final class Lane implements DutyCycle {
         long shift = NOT_LOGGED_ON;
 
         Account(Key key) {
-            session = traders.open(gateways.of(TraderSession.accountOf(key.identity())), key, options, this);
+            session =
+                    traders.open(target.gateways().apply(TraderSession.accountOf(key.identity())), key, options, this);
         }
 
         @Override
@@ -256,7 +266,7 @@ final class Lane implements DutyCycle {
             scoreboard.count(index, Counter.DISCONNECTS);
             if (!complained) {
                 complained = true;
-                System.err.println("a connection failed: " + cause);
+                target.complaints().accept("a connection failed: " + cause);
             }
         }
 

@@ -1,6 +1,7 @@
 package io.kestrel.lab.load;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.lab.Together;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.EventLoop;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.Histogram;
 
@@ -31,27 +34,33 @@ public final class Player {
         Path answersFile = Path.of(parent.readUTF());
         Scoreboard scoreboard = new Scoreboard(scoreboardFile, parent.readInt());
         boolean inOrder = parent.readBoolean();
+        Map<Integer, Tape> tapes = new TreeMap<>();
+        for (int left = parent.readInt(); left > 0; left--) {
+            tapes.put(parent.readInt(), Tape.receive(parent));
+        }
+        if (!inOrder) {
+            var unused = Together.all(tapes.values().stream().map(tape -> () -> Rehearsal.play(tape, Player::fail)));
+        }
+
         List<EventLoop> loops = new ArrayList<>();
         List<Lane> lanes = new ArrayList<>();
-        GatewayChoice gateways = new GatewayChoice(cluster);
-        int count = parent.readInt();
-        AtomicInteger connecting = new AtomicInteger(count);
+        Lane.Target target = new Lane.Target(
+                cluster.config().accounts(), cluster::tradeKey, new GatewayChoice(cluster)::of, System.err::println);
+        AtomicInteger connecting = new AtomicInteger(tapes.size());
         // The tape and the connections are moved once, before the clock starts. The rest then fits in the young space.
         Runnable onConnected = () -> {
             if (connecting.decrementAndGet() == 0) {
                 System.gc();
             }
         };
-        for (int left = count; left > 0; left--) {
-            int index = parent.readInt();
+        tapes.forEach((index, tape) -> {
             EventLoop loop =
                     EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Lane.READS_PER_TURN, Player::fail);
-            Lane lane =
-                    new Lane(index, Tape.receive(parent), inOrder, scoreboard, loop, cluster, gateways, onConnected);
+            Lane lane = new Lane(index, tape, inOrder, scoreboard, loop, target, onConnected);
             loop.execute(() -> loop.add(lane));
             loops.add(loop);
             lanes.add(lane);
-        }
+        });
         if (parent.read() != FINISH) {
             return;
         }

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
+import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Counters in shared memory, through which a load starts its lanes and watches them, whatever process they are in. */
@@ -35,6 +36,12 @@ final class Scoreboard {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             memory = new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, (lanes + 1L) * SLOT_BYTES));
         }
+    }
+
+    /** For a single lane in this process. */
+    Scoreboard() {
+        lanes = 1;
+        memory = new UnsafeBuffer(BufferUtil.allocateDirectAligned(2 * SLOT_BYTES, SLOT_BYTES));
     }
 
     /** On Linux, {@link System#nanoTime} is one clock for all processes. */
