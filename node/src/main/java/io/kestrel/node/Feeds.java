@@ -21,6 +21,7 @@ final class Feeds {
     private final Set<Session> readers = new LinkedHashSet<>();
 
     private @Nullable ReportSorter sorter;
+    private long rewinds;
 
     Feeds(Parts parts) {
         this.parts = parts;
@@ -57,6 +58,7 @@ final class Feeds {
                     ? sorter
                     : new ReportSorter(buffer, parts.platform().nanoTime());
             session.accountFeeds.put(number, sorter.open(request, session::send));
+            readers.add(session);
         });
     }
 
@@ -138,6 +140,12 @@ final class Feeds {
 
     /** Returns whether more could be sent at once. */
     boolean poll(long nowNs) {
+        if (rewinds != parts.buffers().rewinds()) {
+            rewinds = parts.buffers().rewinds();
+            readers.forEach(Session::close);
+            readers.clear();
+            sorter = null;
+        }
         boolean more = sorter != null && sorter.poll(nowNs);
         for (Session session : readers) {
             for (Iterator<Feed> feeds = session.feeds.values().iterator(); feeds.hasNext(); ) {

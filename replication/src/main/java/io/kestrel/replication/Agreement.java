@@ -1,6 +1,5 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Codec;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +15,7 @@ final class Agreement {
      * compared with members that are no longer there.
      */
     record Confirmed(long index, long digest) {
-        static final Codec<Confirmed> CODEC = Codec.of(Confirmed.class);
+
         static final Confirmed NONE = new Confirmed(0, 0);
     }
 
@@ -72,11 +71,14 @@ final class Agreement {
         }
     }
 
-    /** Nothing that was known of the old state holds for one that came from a peer. */
-    void onStateReplaced() {
+    /** Nothing that was known of the old state holds for a snapshot's, unless that is the very state that was confirmed. */
+    void onStateReplaced(Confirmed atSnapshot, long digest) {
         own.clear();
-        confirmed = Confirmed.NONE;
+        confirmed = atSnapshot.digest == digest ? atSnapshot : Confirmed.NONE;
         disputedIndex = 0;
+        if (confirmed.index > 0) {
+            own.put(confirmed.index, digest);
+        }
     }
 
     private void compare(long index) {

@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import java.io.IOException;
+
 /** Applies committed entries, a bounded amount at a time. */
 final class Applier {
     /** About a millisecond of orders, which is how long a finished sync or a new entry may wait for the loop. */
@@ -25,6 +27,18 @@ final class Applier {
         this.machine = machine;
         this.log = replica.log;
         skipTo(replica.snapshots.valid());
+        recallLastCheck();
+    }
+
+    /** The last check says how much was committed, so a restarted node can replay that much without a leader. */
+    private void recallLastCheck() {
+        for (long index = log.lastIndex(); index > log.baseIndex(); index--) {
+            Check check = Check.in(log.entry(index));
+            if (!check.equals(Check.NONE)) {
+                commit(Math.max(check.commitIndex(), check.confirmed().index()));
+                return;
+            }
+        }
     }
 
     long commitIndex() {
@@ -55,18 +69,35 @@ final class Applier {
     }
 
     boolean isFarBehind() {
-        return backlogNs() > FAR_BEHIND_NS;
+        return isFarFromEnd(appliedIndex);
+    }
+
+    boolean isFarFromEnd(long index) {
+        return cost.estimateNs(log.bytesAfter(index)) > FAR_BEHIND_NS;
+    }
+
+    /** Whether it has much to apply that needs no leader. */
+    boolean isReplaying() {
+        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(commitIndex))
+                > replica.settings.electionTimeoutNs() / 2;
     }
 
     void commit(long index) {
         commitIndex = Math.max(commitIndex, index);
     }
 
+    /** Forgets what it has applied, and known to be committed, beyond its own snapshot. */
+    void rewind() throws IOException {
+        Snapshot snapshot = replica.snapshots.loadInto(machine);
+        commitIndex = 0;
+        skipTo(snapshot);
+    }
+
     void skipTo(Snapshot snapshot) {
         appliedIndex = snapshot.index();
         timeMs = snapshot.timeMs();
         commit(snapshot.index());
-        replica.agreement.onStateReplaced();
+        replica.agreement.onStateReplaced(snapshot.confirmed(), machine.digest());
     }
 
     /** Returns whether committed entries are left. */
@@ -106,9 +137,7 @@ final class Applier {
             machine.apply(appliedIndex, timeMs, entry.payload());
             return size;
         }
-        if (entry.type() == Entry.CHECK && entry.payload().capacity() > 0) {
-            replica.agreement.onLogged(Agreement.Confirmed.CODEC.decode(entry.payload()));
-        }
+        replica.agreement.onLogged(Check.in(entry).confirmed());
         long digest = machine.digest();
         replica.agreement.onOwnDigest(appliedIndex, digest, afterCommands);
         afterCommands = false;

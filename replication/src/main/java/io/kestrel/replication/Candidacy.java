@@ -14,6 +14,8 @@ public final class Candidacy {
     private long lostPackets;
     private boolean retiring;
     private long retiredNs;
+    private boolean standsIn;
+    private long standsInUntilNs;
 
     Candidacy(Replica replica) {
         this.replica = replica;
@@ -77,6 +79,23 @@ public final class Candidacy {
                 && !replica.installer.isBusy()
                 && !replica.isDiskStuck(nowNs)
                 && replica.membership.placeOf(replica.name()) >= 0;
+    }
+
+    /** A node replays first, so that once elected it serves at once. */
+    boolean shouldStand(long nowNs) {
+        standsIn &= nowNs - standsInUntilNs < 0;
+        return canStand(nowNs) && (standsIn || !replica.applier.isReplaying());
+    }
+
+    /**
+     * A member that stands has replayed its log. If it lacks only the end of this node's, it cannot win, and the soonest
+     * way to output is for this node to win, send it the rest and hand over.
+     */
+    void onRivalRefused(long rivalsLastIndex, long nowNs) {
+        if (!replica.applier.isFarFromEnd(rivalsLastIndex)) {
+            standsIn = true;
+            standsInUntilNs = nowNs + 3 * replica.settings.electionTimeoutNs();
+        }
     }
 
     /** How much later than others this node stands, because it could not serve at once. */

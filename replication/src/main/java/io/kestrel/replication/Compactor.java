@@ -2,8 +2,8 @@ package io.kestrel.replication;
 
 /** Decides when to snapshot, so that a restart has little to replay, and when to let go of the log. */
 final class Compactor {
-    /** With its random quarter, a snapshot is due within a second of applying. Replay is no slower than that was. */
-    private static final long SNAPSHOT_EVERY_NS = 800_000_000;
+    /** Of applying. A random quarter, the wait for a turn and a cold process can bring a replay to twice this. */
+    private static final long SNAPSHOT_EVERY_NS = 5_000_000_000L;
 
     final Turns turns;
 
@@ -42,7 +42,8 @@ final class Compactor {
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
         due = due && (!patient || (replica.snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
-        if ((wanted || (due && !awaited)) && !replica.snapshots.isBusy()) {
+        // What a node replays by itself may yet be given up by a forced admission.
+        if ((wanted || (due && !awaited && replica.hasLeader())) && !replica.snapshots.isBusy()) {
             wanted = false;
             drawThresholds();
             turns.start();
@@ -50,7 +51,8 @@ final class Compactor {
                     appliedIndex,
                     log.termAt(appliedIndex),
                     applier.appliedTimeMs(),
-                    replica.membership.settle(appliedIndex));
+                    replica.membership.settle(appliedIndex),
+                    replica.agreement.confirmed());
         }
         if (replica.snapshots.isReadingImage()) {
             turns.keep();

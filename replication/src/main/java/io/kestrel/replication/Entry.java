@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Entry {
     /** For the state machine. */
     static final int COMMAND = 0;
-    /** Replicas compare digests here. Its payload, if it has one, is an {@link Agreement.Confirmed}. */
+    /** Replicas compare digests here. Its payload, if it has one, is a {@link Check}. */
     static final int CHECK = 1;
     /** Names the members, and is also a check. Every term starts with one. */
     static final int MEMBERS = 2;

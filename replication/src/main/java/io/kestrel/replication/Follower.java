@@ -88,7 +88,7 @@ final class Follower implements Role {
         }
         if (nowNs - campaignNs >= 0) {
             replica.installer.abandon();
-            if (replica.candidacy.canStand(nowNs)) {
+            if (replica.candidacy.shouldStand(nowNs)) {
                 replica.campaign(false);
             }
         }
@@ -123,7 +123,7 @@ final class Follower implements Role {
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {
         hear(from, via, offer.round());
         ackDue = true;
-        if (replica.installer.restoredIndex() > 0) {
+        if (replica.installer.isReplacing()) {
             return;
         }
         if (offer.index() <= replica.applier.commitIndex() || log.has(offer.index(), offer.indexTerm())) {
@@ -137,7 +137,7 @@ final class Follower implements Role {
     void onAppend(String from, Link via, PeerMessage.Append append) {
         hear(from, via, append.round());
         ackDue |= append.entries().capacity() == 0;
-        if (replica.installer.restoredIndex() > 0) {
+        if (replica.installer.isReplacing()) {
             return;
         }
         if (append.prevIndex() >= log.baseIndex() && !log.has(append.prevIndex(), append.prevTerm())) {
@@ -193,6 +193,7 @@ final class Follower implements Role {
         if (!from.equals(leader)) {
             leader = from;
             replica.onLeaderFound();
+            replica.installer.onLeaderFound();
             replica.platform.log("following " + from + " in term " + store.term());
         }
         // A leader that wakes from a pause may answer a few questions before its heartbeat arrives, but no more.

@@ -1,6 +1,7 @@
 package io.kestrel.replication;
 
 import io.kestrel.platform.Link;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Writer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +9,10 @@ import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the leader's snapshot, for a follower that needs entries which the leader no longer has. */
+/**
+ * Replaces a follower's state with a snapshot: the leader's, if it needs entries which the leader no longer has, or its
+ * own, if entries that it has applied may have been given up.
+ */
 final class Installer {
     private final Replica replica;
     private Snapshots.@Nullable Partial partial;
@@ -18,12 +22,46 @@ final class Installer {
     /** Set from when the snapshot is in memory until it is valid on disk. The log is behind the state meanwhile. */
     private @Nullable Snapshot restored;
 
+    private boolean rewinding;
+
     Installer(Replica replica) {
         this.replica = replica;
     }
 
     boolean isBusy() {
         return partial != null;
+    }
+
+    /** Whether the state is being replaced in a way that must finish, before the log may change. */
+    boolean isReplacing() {
+        return restored != null || rewinding;
+    }
+
+    /**
+     * A leader of a later era was admitted by force, or follows one that was, and may lack entries that this node knows
+     * to be committed. The node goes back to its snapshot, and applies again only what that leader commits.
+     */
+    void onLeaderFound() {
+        if (Eras.of(replica.term()) <= Eras.of(replica.log.lastTerm())
+                || replica.applier.commitIndex() <= replica.snapshots.valid().index()
+                || isReplacing()) {
+            return;
+        }
+        Snapshots.Partial file = replica.snapshots.begin();
+        partial = file;
+        rewinding = true;
+        // A snapshot that is being renamed becomes the valid one first.
+        file.append(ByteBuffer.allocate(0), () -> {
+            try {
+                replica.applier.rewind();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            rewinding = false;
+            abandon();
+            replica.platform.log(
+                    "went back to entry " + replica.applier.appliedIndex() + ", because an admission was forced");
+        });
     }
 
     /** The index of a snapshot that is in memory but not yet valid, or 0. */
@@ -47,7 +85,7 @@ final class Installer {
 
     /** Gives up a fetch whose leader is gone or no longer offers it. One that is already in memory must finish. */
     void abandon() {
-        if (partial != null && restored == null) {
+        if (partial != null && !isReplacing()) {
             partial.cancel();
             partial = null;
         }
@@ -84,7 +122,7 @@ final class Installer {
     private void onPiece(Link link, PeerMessage.SnapshotPiece piece) {
         Snapshots.Partial file = partial;
         if (file == null
-                || restored != null
+                || isReplacing()
                 || !link.equals(source)
                 || piece.id() != id
                 || piece.offset() != file.size()) {

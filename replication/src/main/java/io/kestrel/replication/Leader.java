@@ -30,6 +30,7 @@ final class Leader implements Role {
     private long nextHeartbeatNs;
     private long checkIndex;
     private long commandIndex;
+
     private long nextCheckNs;
     private long caughtUpNs;
     private boolean endorsed;
@@ -300,7 +301,9 @@ final class Leader implements Role {
     }
 
     private long appendCheck() {
-        return noteCheck(append(Entry.CHECK, Agreement.Confirmed.CODEC.encode(replica.agreement.confirmed())));
+        Check check = new Check(replica.agreement.confirmed(), replica.applier.commitIndex());
+
+        return noteCheck(append(Entry.CHECK, Check.CODEC.encode(check)));
     }
 
     private long noteCheck(long index) {

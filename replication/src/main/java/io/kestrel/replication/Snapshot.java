@@ -1,6 +1,7 @@
 package io.kestrel.replication;
 
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Since;
 import java.util.List;
 
 /**
@@ -8,7 +9,15 @@ import java.util.List;
  *
  * @param id tells one file from another, even at the same index
  * @param members empty until the log has named any
+ * @param confirmed the last state that its writer knew a majority to share
  */
-record Snapshot(String owner, long id, long index, long term, long timeMs, List<Member> members) {
-    static final Snapshot NONE = new Snapshot("", 0, 0, 0, 0, List.of());
+record Snapshot(
+        String owner,
+        long id,
+        long index,
+        long term,
+        long timeMs,
+        List<Member> members,
+        @Since(2) Agreement.Confirmed confirmed) {
+    static final Snapshot NONE = new Snapshot("", 0, 0, 0, 0, List.of(), Agreement.Confirmed.NONE);
 }

@@ -57,8 +57,13 @@ final class Snapshots {
         return valid;
     }
 
-    Snapshot loadInto(StateMachine spare) throws IOException {
-        return valid.equals(Snapshot.NONE) ? valid : SnapshotFile.restore(disk, SnapshotFile.VALID, settings, spare);
+    /** Gives a machine the valid snapshot's state, or that of a new group if there is none. */
+    Snapshot loadInto(StateMachine target) throws IOException {
+        if (valid.equals(Snapshot.NONE)) {
+            target.reset();
+            return valid;
+        }
+        return SnapshotFile.restore(disk, SnapshotFile.VALID, settings, target);
     }
 
     boolean isBusy() {
@@ -75,9 +80,9 @@ final class Snapshots {
     }
 
     /** Snapshots the machine as it is now. */
-    void take(long index, long term, long timeMs, List<Member> members) {
-        Snapshot snapshot =
-                new Snapshot(settings.groupStamp(), platform.random().nextLong(), index, term, timeMs, members);
+    void take(long index, long term, long timeMs, List<Member> members, Agreement.Confirmed confirmed) {
+        Snapshot snapshot = new Snapshot(
+                settings.groupStamp(), platform.random().nextLong(), index, term, timeMs, members, confirmed);
         Partial partial = begin();
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
         SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
@@ -113,6 +118,7 @@ final class Snapshots {
     Partial begin() {
         Partial partial = new Partial();
         owner = partial;
+        readingImage = false;
         worker.run(() -> disk.delete(SnapshotFile.PARTIAL), () -> {});
         return partial;
     }

@@ -32,8 +32,11 @@ public interface StateMachine {
     /** Runs {@code done} once all output so far is on this node's disk, so that the log behind it may go. */
     void makeDurable(Runnable done);
 
-    /** Replaces the state with an image, or throws and keeps the old state. */
+    /** Replaces the state with an image, which may be an earlier one, or throws and keeps the old state. */
     void restore(InputStream image) throws IOException;
+
+    /** Goes back to the state before the first command. */
+    void reset();
 
     /** On a leader, before entries up to this one are applied. It is for timing them, and must change no state. */
     default void onCommit(long index, long nowNs) {}

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Says what a replica is doing, and what it is waiting for. */
 record StatusReport(Replica replica) {
+    private static final String REPLAY = "the replay of its log";
+
     NodeStatus with(String trouble, long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
         String leader = replica.role() instanceof Leader
                 ? replica.name()
@@ -39,7 +41,7 @@ record StatusReport(Replica replica) {
             return "to be made a member";
         }
         if (leader.isEmpty()) {
-            return replica.waitingFor();
+            return replica.applier.isReplaying() ? REPLAY : replica.waitingFor();
         }
         if (!replica.store.isAdmitted()) {
             return "readmission by " + leader;
@@ -48,7 +50,7 @@ record StatusReport(Replica replica) {
             return "a majority to settle whose state has diverged";
         }
         if (replica.isRecovering() || (!replica.isLeading() && replica.applier.isFarBehind())) {
-            return "the replay of its log";
+            return REPLAY;
         }
         return replica.role() instanceof Leader && !replica.isLeading()
                 ? "a majority to confirm its state, or a handover"

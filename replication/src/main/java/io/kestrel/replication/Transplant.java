@@ -55,7 +55,14 @@ public final class Transplant {
             throws IOException {
         SnapshotFile.Opened source = SnapshotFile.open(snapshot);
         Snapshot old = source.head();
-        Snapshot head = new Snapshot(settings.groupStamp(), old.id(), old.index(), old.term(), old.timeMs(), List.of());
+        Snapshot head = new Snapshot(
+                settings.groupStamp(),
+                old.id(),
+                old.index(),
+                old.term(),
+                old.timeMs(),
+                List.of(),
+                Agreement.Confirmed.NONE);
         InputStream image = edit.apply(source.image());
         SnapshotFile.Framer framer = new SnapshotFile.Framer(SnapshotFile.CHUNK_BYTES);
         try (Disk.File file = dataFolder.create(SnapshotFile.PARTIAL)) {

@@ -44,6 +44,9 @@ final class Voter {
             return false;
         }
         boolean granted = ask.term() > store.term() && logOrder >= 0;
+        if (logOrder < 0) {
+            replica.candidacy.onRivalRefused(ask.lastIndex(), nowNs);
+        }
         if (role instanceof Follower follower) {
             if (granted) {
                 follower.defer(nowNs);

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.Tuning;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
 import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.Silence;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,89 @@ class ReplayTest {
         finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenAllMustReplayNobodyIsElectedUntilItCanServe(boolean rebooted) {
+        List<Host> hosts = scenario.group("oms-1").hosts();
+        hosts.forEach(rebooted ? Host::cutPower : Host::crash);
+        hosts.forEach(host -> host.setStepNs(SLOW_STEP_NS));
+        scenario.forgetHistory();
+        long startNs = scenario.world.nowNs();
+
+        hosts.forEach(Host::start);
+
+        scenario.exchange.await(
+                "an election",
+                () -> scenario.group("oms-1").replicas().stream()
+                        .anyMatch(replica ->
+                                scenario.logOf(replica).stream().anyMatch(line -> line.startsWith("elected"))));
+        long electedNs = scenario.world.nowNs();
+        scenario.awaitLeader("oms-1");
+        assertThat(electedNs - startNs).as("the replay").isGreaterThan(3 * World.SECONDS);
+        assertThat(scenario.world.nowNs() - electedNs).isLessThan(World.SECONDS);
+        finish();
+    }
+
+    @Test
+    void aSnapshotOfAStateThatWasComparedNeedsNobodyElsesReplay() {
+        scenario.waitSeconds(1);
+        // With no gateway there are no leases, and so the state stays as it is.
+        scenario.exchange.gateways().forEach(Host::crash);
+        scenario.waitSeconds(15);
+        scenario.snapshot(current);
+        scenario.group("oms-1").hosts().forEach(Host::cutPower);
+        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
+
+        scenario.group("oms-1").hosts().forEach(Host::start);
+
+        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(current);
+        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasReplayedIsTakenBackIfAForcedAdmissionGaveItUp(boolean fromASnapshot) {
+        if (fromASnapshot) {
+            scenario.snapshot(leader);
+        }
+        scenario.exchange.drainAndAudit();
+        current.host().crash();
+        // The simulator must not see the entries that are to be lost, or it would hold the group to them.
+        List.of(leader, replaying).forEach(replica -> replica.tamper(machine -> {}));
+        scenario.group("bus-1").hosts().forEach(Host::crash);
+        scenario.waitSeconds(1);
+        Position kept = scenario.output(leader, "changes-1").last();
+        scenario.exchange.topUp();
+        scenario.exchange.topUp();
+        scenario.waitSeconds(1);
+        Position lost = scenario.output(leader, "changes-1").last();
+        assertThat(lost.id()).isGreaterThan(kept.id());
+        leader.host().crash();
+        scenario.replaceDisk(replaying, SimDisk.Backup.EMPTY);
+        List.of(current, replaying).forEach(replica -> replica.host().start());
+        scenario.waitSeconds(1);
+        scenario.await(scenario.exchange.operator().control(replaying, NodeMessage.ForceAdmission::new));
+        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(current);
+        scenario.isolateFromPeers(leader);
+        leader.host().start();
+        leader.tamper(machine -> {});
+        scenario.waitSeconds(1);
+        assertThat(scenario.output(leader, "changes-1").last()).isEqualTo(lost);
+
+        scenario.world
+                .network()
+                .mend(scenario.group("oms-1").hosts(), scenario.group("oms-1").hosts());
+
+        scenario.awaitLog(leader, "went back to entry");
+        scenario.waitSeconds(2);
+        Position agreed = scenario.output(current, "changes-1").last();
+        assertThat(agreed).isNotEqualTo(lost);
+        assertThat(scenario.await(scenario.exchange.operator().read(leader, "changes-1", kept.id(), agreed.id())))
+                .isEqualTo(agreed);
+        scenario.handOver(leader);
+    }
+
     @Test
     void theLogContradictsAReplicaThatDivergesAsItReplays() {
         List<Replica> others = scenario.peersOf(current);
@@ -156,11 +242,10 @@ class ReplayTest {
     }
 
     @Test
-    void aSnapshotIsDueAfterASecondOfApplying() {
+    void aSnapshotIsDueAfterFiveSecondsOfApplying() {
         assertThat(scenario.statusOf(replaying).snapshotIndex()).isZero();
         replaying.host().setStepNs(SLOW_STEP_NS / 5);
-
-        for (int i = 0; i < 12; i++) {
+        for (int i = 0; i < 60; i++) {
             scenario.trade(2_500);
         }
 

@@ -38,6 +38,13 @@ class UpkeepTest {
         scenario.snapshot(survivor);
         scenario.trade(20);
         scenario.exchange.drainAndAudit();
+        // A restarted node replays as far as the last check, so the crash comes between a result and the next one.
+        for (long id = scenario.output(survivor, RESULTS).last().id();
+                scenario.output(survivor, RESULTS).last().id() == id; ) {
+            scenario.waitSeconds(1);
+            id = scenario.output(survivor, RESULTS).last().id();
+            scenario.trade(1);
+        }
         Position last = scenario.output(survivor, RESULTS).last();
         scenario.group("matching-1").hosts().forEach(host -> host.crash());
         survivor.host().start();

@@ -21,6 +21,7 @@ public final class Buffers implements Outboxes {
     private long freeBytes = Long.MAX_VALUE;
     private long nextLookNs;
     private boolean looking;
+    private long rewinds;
 
     public Buffers(Platform platform, Disk dataFolder, String owner, int pageBytes, long ringBytes) throws IOException {
         this.platform = platform;
@@ -90,6 +91,22 @@ public final class Buffers implements Outboxes {
                 freeBytes = bytes;
             });
         }
+    }
+
+    /** How often a buffer has gone back to an earlier snapshot, after which no cursor that was on it may be used. */
+    public long rewinds() {
+        return rewinds;
+    }
+
+    /** Moves every buffer to where a snapshot has it. */
+    void restore(Positions positions) {
+        positions.outputs().forEach(output -> named(output.stream()));
+        for (MessageBuffer buffer : all()) {
+            Positions.Output output = positions.output(buffer.name());
+            rewinds += output.last().id() < buffer.lastId() ? 1 : 0;
+            buffer.skipTo(output.trimmed(), output.last());
+        }
+        mark();
     }
 
     /** Ends each buffer's open page here, so that a snapshot's position is never inside a segment. */

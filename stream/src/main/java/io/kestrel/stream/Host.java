@@ -178,13 +178,21 @@ public final class Host implements StateMachine {
         if (positions.startsGeneration() > 0) {
             restored.startGeneration(positions.startsGeneration());
         }
+        replace(restored, positions);
+    }
+
+    @Override
+    public void reset() {
+        replace(newMachine(), new Positions(List.of(), List.of(), List.of(), 0));
+    }
+
+    private void replace(Machine restored, Positions positions) {
         machine = restored;
         revoked.clear();
         revoked.addAll(positions.revoked());
         inlets.clear();
         positions.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
-        positions.outputs().forEach(output -> buffers.named(output.stream()).skipTo(output.trimmed(), output.last()));
-        buffers.mark();
+        buffers.restore(positions);
     }
 
     /** An empty stream is left out, because a restored machine may ask for its outbox earlier or later. */

@@ -160,9 +160,16 @@ public final class MessageBuffer implements Outbox {
         dropTrimmed();
     }
 
-    /** Moves forward to a snapshot. The messages in between are a hole until files are adopted or a peer is asked. */
+    /**
+     * Moves to a snapshot. Going forward, the messages in between are a hole until files are adopted or a peer is asked.
+     * Going back, the later messages are dropped, and those that were trimmed stay so, as in a restart.
+     */
     void skipTo(Position newTrimmed, Position newLast) {
         seal();
+        peerTrimmedId = Math.min(trimmedId(), newLast.id());
+        while (!pages.isEmpty() && pages.lastEntry().getValue().lastId > newLast.id()) {
+            drop(pages.lastEntry().getValue());
+        }
         openAfter = newLast;
         summed = newLast;
         lastId = newLast.id();
@@ -337,7 +344,7 @@ public final class MessageBuffer implements Outbox {
     }
 
     private void dropTrimmed() {
-        if (Math.min(trimmedId(), markedId) > trimNote.id()) {
+        if (Math.min(trimmedId(), markedId) > trimNote.id() || trimNote.id() > lastId) {
             TrimNote outdated = trimNote;
             trimNote = new TrimNote(name, trimmedId());
             files.write(trimNote);

@@ -75,6 +75,11 @@ public final class CountingNode implements StateMachine, Link.Listener {
     }
 
     @Override
+    public void reset() {
+        orders = 0;
+    }
+
+    @Override
     public void onOpen(Link link) {}
 
     @Override
