@@ -18,6 +18,10 @@ record ProcessLimits(long dataBytes, long addressBytes) {
         return new ProcessLimits(number(limits, "Max data size"), number(limits, "Max address space"));
     }
 
+    boolean areSet() {
+        return Math.min(dataBytes, addressBytes) < Long.MAX_VALUE;
+    }
+
     /** What this process can still map besides its whole heap. */
     long room() {
         Runtime runtime = Runtime.getRuntime();

@@ -2,6 +2,7 @@ package io.kestrel.operations;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.state.Memory;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +47,8 @@ public final class StateMemory {
             limits = now;
             roomBytes = now.room();
         }
-        // These limits count what is mapped, and arrays are mapped at up to twice their size.
+        // These limits count what is mapped. Half is for the arrays' spare room, and the rings and buffers yet to come.
+        Memory.mapSparingly(limits.areSet());
         return Math.min(
                 bytesFor(config, node, Host.local()), Math.max(STEP_BYTES, roomBytes / 2 / STEP_BYTES * STEP_BYTES));
     }

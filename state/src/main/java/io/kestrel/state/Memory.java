@@ -25,6 +25,14 @@ public final class Memory {
         this.since = since;
     }
 
+    /**
+     * For a process whose limits count what it maps, touched or not. Its arrays then map at most a quarter more than they
+     * hold, where otherwise each maps 64 MiB as soon as it is not small. The price is that growing may copy.
+     */
+    public static void mapSparingly(boolean sparing) {
+        Region.sparing = sparing;
+    }
+
     /** The same memory, for making the arrays that a layout adds. They must stay unchanged until it has started. */
     public Memory since(int layout) {
         layouts.declare(layout);

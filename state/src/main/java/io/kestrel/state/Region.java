@@ -29,6 +29,9 @@ abstract class Region {
     private static final int ZEROING_STEP_WORDS = 512;
     private static final Cleaner CLEANER = Cleaner.create();
 
+    /** See {@link Memory#mapSparingly}. */
+    static volatile boolean sparing;
+
     private final Allocation allocation = new Allocation();
     long address;
     private int words;
@@ -85,7 +88,8 @@ abstract class Region {
     final void growTo(int minWords) {
         if (minWords > zeroedWords) {
             // A large array grows early, so that there is always room to touch ahead.
-            reserve(minWords > AHEAD_WORDS && minWords < MAX_WORDS - AHEAD_WORDS ? minWords + AHEAD_WORDS : minWords);
+            boolean early = minWords > AHEAD_WORDS && minWords < MAX_WORDS - AHEAD_WORDS && !sparing;
+            reserve(early ? minWords + AHEAD_WORDS : minWords);
             allocation.touchAhead(bytes(minWords));
             int end = Math.min(capacity, minWords + ZEROING_STEP_WORDS);
             UnsafeApi.setMemory(address + bytes(zeroedWords), bytes(end - zeroedWords), (byte) 0);
@@ -124,6 +128,10 @@ abstract class Region {
         capacity = 0;
     }
 
+    final long mappedBytes() {
+        return bytes(capacity);
+    }
+
     final long touchedBytes() {
         return bytes(zeroedWords);
     }
@@ -148,8 +156,7 @@ abstract class Region {
             throw new IllegalStateException(
                     "an array of state has reached its limit of " + bytes(MAX_WORDS) + " bytes");
         }
-        long wanted = Long.highestOneBit(bytes(minWords) + OVERHEAD_BYTES) * 2;
-        long size = (wanted > MAX_SMALL_BYTES ? Math.max(wanted, MIN_LARGE_BYTES) : wanted) - OVERHEAD_BYTES;
+        long size = mappingFor(bytes(minWords) + OVERHEAD_BYTES) - OVERHEAD_BYTES;
         long padding = address - allocation.start();
         allocation.resize(size + CACHE_LINE_BYTES);
         capacity = (int) Math.min(MAX_WORDS, size / Long.BYTES);
@@ -157,6 +164,14 @@ abstract class Region {
         if (address != allocation.start() + padding) {
             UnsafeApi.copyMemory(allocation.start() + padding, address, touchedBytes());
         }
+    }
+
+    private static long mappingFor(long neededBytes) {
+        long step = Long.highestOneBit(neededBytes);
+        if (2 * step <= MAX_SMALL_BYTES) {
+            return 2 * step;
+        }
+        return sparing ? (neededBytes / (step / 4) + 1) * (step / 4) : Math.max(2 * step, MIN_LARGE_BYTES);
     }
 
     private static long bytes(int words) {

@@ -43,6 +43,23 @@ class MemoryTest {
     }
 
     @Test
+    void underALimitAnArrayMapsLittleMoreThanItHolds() {
+        Memory.mapSparingly(true);
+        try {
+            LongArray growing = memory.array(0);
+            for (int words = 40_000; words < 5_000_000; words += words / 10) {
+                growing.grow(words);
+                growing.set(words - 1, words);
+
+                assertThat(growing.mappedBytes()).isBetween(8L * words, 10L * words + 256);
+                assertThat(growing.get(39_999)).isEqualTo(40_000);
+            }
+        } finally {
+            Memory.mapSparingly(false);
+        }
+    }
+
+    @Test
     void aStalledImageIsWholeAndNoLargerThanTheState() throws IOException {
         scribble(WORDS);
         long[] atStart = contents(array);
