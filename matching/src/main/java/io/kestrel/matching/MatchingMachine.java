@@ -32,6 +32,7 @@ public final class MatchingMachine implements Machine {
     public static final long MAX_ORDERS = 60_000_000;
 
     private static final int LAYOUT_VERSION = 6;
+    static final int LAYOUT_OF_RULES_3 = 8;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
@@ -132,7 +133,7 @@ public final class MatchingMachine implements Machine {
             return BookCall.Page.CODEC.encode(
                     ticker.watch(BookCall.CODEC.decode(body).instrument(), timeMs));
         }
-        ruleBook.start(Rules.Start.CODEC.decode(body).version());
+        startRules(Rules.Start.CODEC.decode(body).version(), timeMs);
         return Rules.CODEC.encode(rules());
     }
 
@@ -149,6 +150,9 @@ public final class MatchingMachine implements Machine {
     @Override
     public void startRules(int version, long timeMs) {
         ruleBook.start(version);
+        if (ruleBook.hasRules3()) {
+            memory.startLayout(LAYOUT_OF_RULES_3);
+        }
     }
 
     @Override

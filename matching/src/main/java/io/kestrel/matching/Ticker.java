@@ -9,6 +9,7 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,12 @@ final class Ticker {
     /** For each book, the log's time at which its watch is due, or zero. Negative in the second half of its lease. */
     private final LongArray watchedUntilMs;
 
+    /**
+     * From the third rules on, a bit for each instrument that was watched while it had no book. Only order management knows
+     * what is listed, so a watch must take no row here. These instruments share the lease of {@link Pool#NONE}.
+     */
+    private final LongArray awaited;
+
     private final BookChange change = new BookChange();
     private @Nullable Outbox outbox;
     private long timeMs;
@@ -44,6 +51,7 @@ final class Ticker {
         levels = new Levels(queues);
         this.stream = stream;
         watchedUntilMs = memory.array(0);
+        awaited = memory.since(MatchingMachine.LAYOUT_OF_RULES_3).array(0);
     }
 
     /** Why a call is refused, or empty. */
@@ -65,7 +73,12 @@ final class Ticker {
     }
 
     BookCall.Page watch(int instrument, long timeMs) {
-        int book = queues.books.book(instrument);
+        int book = ruleBook.hasRules3() ? queues.books.find(instrument) : queues.books.book(instrument);
+        if (book == Pool.NONE) {
+            int word = instrument / Long.SIZE;
+            awaited.grow(word + 1);
+            awaited.set(word, awaited.get(word) | 1L << instrument);
+        }
         watchedUntilMs.grow(book + 1);
         watchedUntilMs.set(book, timeMs + (ruleBook.isFirst() ? BookCall.Watch.LEASE_MS : HALF_LEASE_MS));
         return page(List.of(), false);
@@ -79,7 +92,20 @@ final class Ticker {
     /** Starts a request, and returns whether its changes are wanted. */
     boolean begin(Item item) {
         int book = item.book();
-        return book < watchedUntilMs.length() && watchedUntilMs.get(book) != 0 && isStillWatched(book, item.instrument);
+        boolean watched =
+                book < watchedUntilMs.length() ? watchedUntilMs.get(book) != 0 : takeOverWatch(book, item.instrument);
+        return watched && isStillWatched(book, item.instrument);
+    }
+
+    /** Books are numbered in the order of their first requests, so each new one comes here. */
+    private boolean takeOverWatch(int book, int instrument) {
+        int word = instrument / Long.SIZE;
+        if (word >= awaited.length() || (awaited.get(word) & 1L << instrument) == 0) {
+            return false;
+        }
+        watchedUntilMs.grow(book + 1);
+        watchedUntilMs.set(book, watchedUntilMs.get(Pool.NONE));
+        return true;
     }
 
     private boolean isStillWatched(int book, int instrument) {

@@ -7,6 +7,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -114,6 +115,27 @@ class TickerTest {
         assertThat(secondsUntilLapse(2 * yearMs)).isBetween(61, 182);
         watch(1, 2 * yearMs);
         assertThat(secondsUntilLapse(yearMs)).isBetween(61, 182);
+    }
+
+    @Example
+    void watchesOfInstrumentsWithoutOrdersTakeABitEachAndStillSeeTheFirstOrder() {
+        long before = venue.machine.stateBytes();
+        for (int instrument = 10; instrument <= Instrument.MAX_ID; instrument += 10) {
+            watch(instrument, 0);
+        }
+        assertThat(venue.machine.stateBytes() - before).isLessThan(Instrument.MAX_ID / 7);
+
+        for (List<Integer> block : List.of(List.of(1, 30, 2, 20, 30), List.of(1, 2, 20, 3, Instrument.MAX_ID))) {
+            List<Request> bids = block.stream()
+                    .map(instrument -> {
+                        Request bid = bid(++requests);
+                        bid.instrument = instrument;
+                        return bid;
+                    })
+                    .toList();
+            venue.apply(venue.machine, bids);
+        }
+        assertThat(changes()).map(change -> change.instrument).containsExactly(30, 20, 30, 20, Instrument.MAX_ID);
     }
 
     /** Adds an order each second for five minutes. */
