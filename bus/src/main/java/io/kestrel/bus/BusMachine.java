@@ -126,6 +126,17 @@ public final class BusMachine implements Machine {
         return query || operator || own ? "" : "this needs an admin key, or a read key issued to the consumer's name";
     }
 
+    /**
+     * Holding the trim is an operator's to grant. A reader's registration becomes a commit of nothing, which finds its cursor
+     * or is refused, and so cannot undo a retirement that is on its way.
+     */
+    @Override
+    public DirectBuffer entryFor(Identity caller, DirectBuffer body) {
+        return caller.scope() == Scope.READ && BusCall.CODEC.decode(body) instanceof BusCall.Register register
+                ? BusCall.CODEC.encode(new BusCall.Commit(register.stream(), register.consumer(), 0))
+                : body;
+    }
+
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
         BusCall call = BusCall.CODEC.decode(body);
@@ -187,7 +198,8 @@ public final class BusMachine implements Machine {
     }
 
     private static String notRegistered(BusCall call) {
-        return "the consumer is not registered on " + call.stream();
+        return "the consumer is not registered on " + call.stream()
+                + "; an operator does that with kestrel register-consumer";
     }
 
     private String change(BusCall call) {

@@ -17,14 +17,18 @@ final class ConsumerCommands {
     private ConsumerCommands() {}
 
     abstract static class ConsumerCommand extends ClusterCommand {
-        @Option(names = "--stream", paramLabel = "S", required = true, description = "results-N or trades-N.")
+        @Option(
+                names = "--stream",
+                paramLabel = "S",
+                required = true,
+                description = "results-N, trades-N, changes-N, or one that a publish key has written.")
         String stream;
 
         @Parameters(paramLabel = "NAME")
         String name;
 
         BusCall.Cursors send(Cluster cluster, BusCall call) {
-            if (!cluster.config().publishedStreams().contains(stream)) {
+            if (!cluster.config().publishedStreams().contains(stream) && !isGuests(cluster)) {
                 throw new IllegalArgumentException("the bus carries "
                         + String.join(", ", cluster.config().publishedStreams()) + ", and not " + stream);
             }
@@ -33,6 +37,15 @@ final class ConsumerCommands {
                         "a consumer's name is 1 to 64 lower-case letters, digits, dashes and underscores");
             }
             return cluster.bus().call(call, TIMEOUT);
+        }
+
+        /** A stream is never removed, so a mistyped name must not make one. */
+        private boolean isGuests(Cluster cluster) {
+            if (!cluster.config().kafka().isEmpty() || !Streams.isValidName(stream) || !BusCall.isGuestStream(stream)) {
+                return false;
+            }
+            BusCall.Cursors held = cluster.bus().call(new BusCall.Describe(stream), TIMEOUT);
+            return held.tail().id() > 0 || !held.consumers().isEmpty();
         }
     }
 

@@ -37,6 +37,9 @@ class ConsumerTest {
                 var connections =
                         new Connections(Keys.parse(test.ok("key read risk").get(0)), Tls.NONE);
                 Bus bus = cluster.busOver(connections)) {
+            assertThatThrownBy(() -> StreamConsumer.open(bus, TRADES, "risk"))
+                    .hasMessageContaining("register-consumer");
+            test.ok("register-consumer --stream trades-1 risk");
             List<Message> seen = new ArrayList<>();
             try (var consumer = StreamConsumer.open(bus, TRADES, "risk")) {
                 test.ok(load);
@@ -68,6 +71,9 @@ class ConsumerTest {
             }
             assertThatThrownBy(() -> bus.call(new BusCall.Retire(TRADES, "ledger"), TestCluster.PATIENCE))
                     .hasMessageContaining("needs an admin key");
+
+            test.ok("retire-consumer --stream trades-1 risk");
+            assertThatThrownBy(() -> StreamConsumer.open(bus, TRADES, "risk")).hasMessageContaining("not registered");
         }
     }
 }

@@ -27,7 +27,10 @@ public final class StreamConsumer implements AutoCloseable {
         this.reader = bus.read(stream, from);
     }
 
-    /** Registers the name if it is new, and reads after its last commit. What followed that commit comes again. */
+    /**
+     * Reads after the name's last commit. What followed that commit comes again. Only an admin key registers a name that is
+     * new; with a read key, an operator must have.
+     */
     public static StreamConsumer open(Bus bus, String stream, String name) {
         BusCall.Cursors cursors = bus.call(new BusCall.Register(stream, name), TIMEOUT);
         long committedId = cursors.consumers().stream()
@@ -38,7 +41,7 @@ public final class StreamConsumer implements AutoCloseable {
         return new StreamConsumer(bus, stream, name, Chain.after(committedId));
     }
 
-    /** Registers the name if it is new, and reads after a position that was stored together with its effects. */
+    /** The same, but reads after a position that was stored together with its effects. */
     public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
         bus.call(new BusCall.Register(stream, name), TIMEOUT);
         return new StreamConsumer(bus, stream, name, Chain.after(after));

@@ -105,6 +105,22 @@ class BusSharesTest {
     }
 
     @Test
+    void aReadKeyFindsTheCursorThatAnOperatorGaveItAndMakesNone() {
+        apply(new LogCommand.StartRules(2));
+        LogCommand asked = new LogCommand.Call(host.machine()
+                .entryFor(
+                        new Identity(Scope.READ, "risk", 1),
+                        BusCall.CODEC.encode(new BusCall.Register("trades-1", "risk"))));
+
+        assertThat(cursorsAfter(asked).error()).contains("not registered");
+        register("trades-1", "risk");
+        assertThat(cursorsAfter(asked).error()).isEmpty();
+        assertThat(cursorsAfter(asked).consumers()).containsExactly(new BusCall.Cursor("risk", 0));
+        apply(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Retire("trades-1", "risk"))));
+        assertThat(cursorsAfter(asked).consumers()).isEmpty();
+    }
+
+    @Test
     void theListOfRevokedKeysHasACapacity() {
         apply(new LogCommand.StartRules(2));
         Identity by = new Identity(Scope.ADMIN, "operator", 1);
@@ -126,8 +142,12 @@ class BusSharesTest {
     }
 
     private String register(String stream, String consumer) {
-        Applied done = apply(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Register(stream, consumer))));
-        return BusCall.Cursors.CODEC.decode(requireNonNull(done.reply())).error();
+        return cursorsAfter(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Register(stream, consumer))))
+                .error();
+    }
+
+    private BusCall.Cursors cursorsAfter(LogCommand call) {
+        return BusCall.Cursors.CODEC.decode(requireNonNull(apply(call).reply()));
     }
 
     private Applied apply(LogCommand command) {
