@@ -1,14 +1,26 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Connections;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.Waiting;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.stream.Host;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Groups join a cluster of real processes, none of which is restarted. */
@@ -61,6 +73,32 @@ class GrowthTest {
                                 .query(new OmsCall.GetRevocations(0), OmsReply.Revocations.class)
                                 .keys())
                         .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void aGroupWithNoRoomForARevocationDoesNotStopTheSetup() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1");
+                Cluster cluster = local.open()) {
+            NodeClient bus = cluster.node(local.leaderOf("bus-1"));
+            for (int first = 0; first < Host.MAX_REVOKED; first += 256) {
+                IntStream.range(first, first + 256)
+                        .mapToObj(serial -> new Identity(Scope.READ, "risk", serial))
+                        .map(key -> bus.controlAsync(call -> new NodeMessage.Revoke(call, key), TestCluster.PATIENCE))
+                        .toList()
+                        .forEach(Waiting::forResult);
+            }
+            Identity leaked = new Identity(Scope.READ, "leaked", 1);
+            cluster.venue().changeEverywhere(new OmsChange.Revoke(leaked));
+
+            local.ok("add-group matching");
+
+            try (var connections = new Connections(cluster.key(leaked), Tls.NONE)) {
+                NodeClient added =
+                        connections.node(cluster.config().members("matching-2").get(0));
+                assertThatThrownBy(() -> added.status(TestCluster.PATIENCE)).hasMessageContaining("revoked");
             }
         }
     }

@@ -16,7 +16,7 @@ final class Names {
     static String objection(NodeMessage.Control control) {
         if (control instanceof NodeMessage.Revoke revoke
                 && !Identity.isSubject(revoke.key().subject())) {
-            return "a key's subject is 1 to 64 letters, digits or . _ @ -";
+            return Identity.SUBJECT_RULE;
         }
         if (control instanceof NodeMessage.StartReading start && !start.stream().matches("results-[1-9][0-9]{0,2}")) {
             return "only a results stream can be started";

@@ -73,6 +73,8 @@ final class Accounts {
     /** Nobody has logged in since a forced admission, so reports after the last sure one may have been given twice. */
     private static final int IN_DOUBT = 16;
 
+    final UsedIds used = new UsedIds();
+
     private final IntArray slots;
     private final Pool hot;
     private final Pool details;
@@ -169,6 +171,7 @@ final class Accounts {
             slots.grow(account + 1);
             slots.set(account, slot);
             slots.addToDigest(account);
+            used.add(account);
         }
         return slot;
     }

@@ -186,6 +186,9 @@ final class Administration {
                 "a trade key's subject is an account number");
         if (!state.revocations.contains(key)) {
             RecordShare.REVOCATIONS.refuseBeyond(state.revocations.bytes(), state, "revoked keys");
+            if (state.venue.hasRules3() && key.reachesReplicas()) {
+                state.revocations.reserveShared(key);
+            }
         }
         state.revocations.add(key);
         if (trades) {

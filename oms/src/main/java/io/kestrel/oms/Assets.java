@@ -6,11 +6,12 @@ import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The assets that have been named or used by a listing. */
 final class Assets {
+    final UsedIds used = new UsedIds();
+
     /** By asset: its index in the definitions, plus one. */
     private final LongArray places;
 
@@ -39,8 +40,7 @@ final class Assets {
 
     /** Up to {@code count} assets, by ID. */
     List<Asset> from(int firstId, int count) {
-        return IntStream.range(Math.max(firstId, 0), limit())
-                .filter(this::has)
+        return used.after(Math.max(firstId, 0) - 1)
                 .limit(count)
                 .mapToObj(id -> definitions.get((int) places.get(id) - 1))
                 .toList();
@@ -52,6 +52,7 @@ final class Assets {
 
     /** Adds an asset, or replaces one that has no symbol. */
     void define(Asset asset) {
+        used.add(asset.id());
         places.grow(asset.id() + 1);
         places.set(asset.id(), definitions.add(asset) + 1L);
         if (!asset.symbol().isEmpty()) {

@@ -57,6 +57,10 @@ final class CallRules {
         if (change instanceof OmsChange.SetRules rules && rules.version() > OmsMachine.RULES_VERSION) {
             return "this node knows the rules only up to version " + OmsMachine.RULES_VERSION;
         }
+        if (change instanceof OmsChange.Revoke revoke
+                && !Identity.isSubject(revoke.key().subject())) {
+            return Identity.SUBJECT_RULE;
+        }
         int items = 0;
         if (change instanceof OmsChange.Transfer transfer) {
             items = transfer.movements().size();

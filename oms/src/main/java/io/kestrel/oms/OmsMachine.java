@@ -242,6 +242,7 @@ public final class OmsMachine implements Machine {
         checkRules();
         if (before < 3 && version >= 3) {
             state.memory.startLayout(OmsState.LAYOUT_OF_RULES_3);
+            state.revocations.startRules3();
         }
         if (before < 2 && version >= 2) {
             state.startRules2();
@@ -296,7 +297,7 @@ public final class OmsMachine implements Machine {
 
     @Override
     public void restore(InputStream image) throws IOException {
-        state.memory.restore(image);
+        state.restore(image);
         checkRules();
         matching.openStreams();
     }

@@ -1,6 +1,9 @@
 package io.kestrel.oms;
 
 import io.kestrel.state.Memory;
+import io.kestrel.state.Pool;
+import java.io.IOException;
+import java.io.InputStream;
 
 /** The tables that several parts of the machine share. */
 final class OmsState {
@@ -29,6 +32,13 @@ final class OmsState {
     final Notebooks notebooks = new Notebooks(memory, accounts, venue, capacities);
     final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     final Limits limits = new Limits(accounts, venue);
+
+    void restore(InputStream image) throws IOException {
+        memory.restore(image);
+        accounts.used.addAll(accounts.highestUsedAccount(), account -> accounts.slot(account) != Pool.NONE);
+        assets.used.addAll(assets.limit(), assets::has);
+        venue.listed.addAll(venue.highestInstrument(), instrument -> venue.matchingGroup(instrument) != 0);
+    }
 
     /** Call it once, from the entry that starts the second rules. */
     void startRules2() {

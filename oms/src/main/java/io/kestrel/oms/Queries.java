@@ -10,9 +10,9 @@ import io.kestrel.protocol.OmsReply.Listing;
 import io.kestrel.protocol.OmsReply.Order;
 import io.kestrel.protocol.OmsReply.Stage;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Pressure;
 import io.kestrel.state.Pool;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -21,8 +21,11 @@ import java.util.stream.IntStream;
 final class Queries {
     static final int PAGE_ITEMS = 1_000;
     private static final int TEXT_PAGE_ITEMS = 200;
-    /** How many account numbers a page of balances looks at, used or not. */
-    private static final int PAGE_ACCOUNTS = 100_000;
+    /** How many accounts and holdings a page of balances looks at, listed or not. */
+    private static final int PAGE_LOOKS = 4_096;
+
+    /** An account with more holdings is searched by asset, since sorting them all would cost each page too much. */
+    private static final int MOST_SORTED = 2_048;
 
     private final int group;
     private final OmsState state;
@@ -103,61 +106,85 @@ final class Queries {
 
     private OmsReply instruments(int afterId) {
         Venue venue = state.venue;
-        List<Listing> page = new ArrayList<>();
-        int id = Math.max(afterId, 0);
-        while (id < venue.highestInstrument() && page.size() < PAGE_ITEMS) {
-            int matchingGroup = venue.matchingGroup(++id);
-            if (matchingGroup != 0) {
-                Change.Listed listed = venue.listing(id);
-                page.add(new Listing(
-                        listed.instrument(), venue.state(id), venue.effectivePressure(matchingGroup), listed.terms()));
-            }
-        }
+        List<Listing> page = venue.listed
+                .after(afterId)
+                .limit(PAGE_ITEMS)
+                .mapToObj(id -> {
+                    Change.Listed listed = venue.listing(id);
+                    Pressure pressure = venue.effectivePressure(venue.matchingGroup(id));
+                    return new Listing(listed.instrument(), venue.state(id), pressure, listed.terms());
+                })
+                .toList();
+        boolean more = page.size() == PAGE_ITEMS
+                && venue.listed.hasAfter(page.get(PAGE_ITEMS - 1).instrument().id());
         IntStream assets = page.stream()
                 .map(Listing::instrument)
                 .flatMapToInt(instrument -> IntStream.of(instrument.base(), instrument.quote()));
-        return new OmsReply.Instruments(page, id < venue.highestInstrument(), definitions(assets));
+        return new OmsReply.Instruments(page, more, definitions(assets));
     }
 
     /** The accounts that have had a login, a transfer or a setting of their own. */
     private OmsReply accounts(int afterAccount) {
-        Accounts accounts = state.accounts;
-        List<OmsReply.Account> page = new ArrayList<>();
-        int account = Math.max(afterAccount, 0);
-        while (account < accounts.highestUsedAccount() && page.size() < PAGE_ITEMS) {
-            int slot = accounts.slot(++account);
-            if (slot != Pool.NONE) {
-                page.add(new OmsReply.Account(
-                        account,
-                        accounts.get(slot, Accounts.LAST_REQUEST),
-                        accounts.get(slot, Accounts.LAST_REPORT),
-                        accounts.getInt(slot, Accounts.OPEN_ORDERS),
-                        accounts.has(slot, Accounts.STOPPED),
-                        state.limits.ordersPerSecond(slot),
-                        state.limits.openOrders(slot),
-                        (int) accounts.detail(slot, Accounts.KEY_SERIAL)));
-            }
-        }
-        return new OmsReply.Accounts(page, account < accounts.highestUsedAccount());
+        UsedIds used = state.accounts.used;
+        int[] page = used.after(afterAccount).limit(PAGE_ITEMS).toArray();
+        return new OmsReply.Accounts(
+                IntStream.of(page).mapToObj(this::account).toList(),
+                page.length == PAGE_ITEMS && used.hasAfter(page[PAGE_ITEMS - 1]));
     }
 
+    private OmsReply.Account account(int account) {
+        Accounts accounts = state.accounts;
+        int slot = accounts.slot(account);
+        return new OmsReply.Account(
+                account,
+                accounts.get(slot, Accounts.LAST_REQUEST),
+                accounts.get(slot, Accounts.LAST_REPORT),
+                accounts.getInt(slot, Accounts.OPEN_ORDERS),
+                accounts.has(slot, Accounts.STOPPED),
+                state.limits.ordersPerSecond(slot),
+                state.limits.openOrders(slot),
+                (int) accounts.detail(slot, Accounts.KEY_SERIAL));
+    }
+
+    /** A page may end before it is full, or even has a balance. */
     private OmsReply balances(OmsCall.GetBalances get) {
         List<Balance> page = new ArrayList<>();
-        int first = Math.max(get.account(), 0);
-        int last = Math.min(get.lastAccount(), state.accounts.highestUsedAccount());
-        for (int account = first; account <= last; account++) {
-            if (account - first == PAGE_ACCOUNTS) {
-                return balances(page, true, account, -1);
+        int looks = 0;
+        var accounts = state.accounts.used.after(Math.max(get.account(), 0) - 1).iterator();
+        for (int account; accounts.hasNext() && (account = accounts.nextInt()) <= get.lastAccount(); ) {
+            int slot = state.accounts.slot(account);
+            int afterAsset = account == get.account() ? Math.max(get.afterAsset(), -1) : -1;
+            if (looks++ >= PAGE_LOOKS) {
+                return balances(page, true, account, afterAsset);
             }
-            int afterAsset = account == first ? get.afterAsset() : -1;
-            for (Balance balance : balancesOf(account, afterAsset)) {
-                if (page.size() == PAGE_ITEMS) {
-                    return balances(page, true, account, balance.asset() - 1);
+            for (var assets = possibleAssets(slot, afterAsset).iterator(); assets.hasNext(); looks++) {
+                int asset = assets.nextInt();
+                if (page.size() == PAGE_ITEMS || looks >= PAGE_LOOKS) {
+                    return balances(page, true, account, asset - 1);
                 }
-                page.add(balance);
+                int holding = state.holdings.find(slot, asset);
+                if (holding != Pool.NONE) {
+                    page.add(new Balance(
+                            account, asset, state.holdings.available(holding), state.holdings.frozen(holding)));
+                }
             }
         }
         return balances(page, false, 0, 0);
+    }
+
+    /** In order, the assets after one that an account holds, and perhaps others. */
+    private IntStream possibleAssets(int slot, int afterAsset) {
+        Holdings holdings = state.holdings;
+        if (state.accounts.extra(slot, Accounts.HOLDINGS) > MOST_SORTED) {
+            // Cash alone can be held without being defined.
+            return IntStream.concat(
+                    afterAsset < Holdings.CASH ? IntStream.of(Holdings.CASH) : IntStream.empty(),
+                    state.assets.used.after(Math.max(afterAsset, Holdings.CASH)));
+        }
+        return IntStream.iterate(holdings.newest(slot), holding -> holding != Pool.NONE, holdings::older)
+                .map(holdings::asset)
+                .filter(asset -> asset > afterAsset)
+                .sorted();
     }
 
     private OmsReply balances(List<Balance> page, boolean more, int resumeAccount, int resumeAfterAsset) {
@@ -170,18 +197,6 @@ final class Queries {
                 .mapToObj(state.assets::find)
                 .filter(Objects::nonNull)
                 .toList();
-    }
-
-    private List<Balance> balancesOf(int account, int afterAsset) {
-        Holdings holdings = state.holdings;
-        List<Balance> balances = new ArrayList<>();
-        for (int at = holdings.newest(state.accounts.slot(account)); at != Pool.NONE; at = holdings.older(at)) {
-            if (holdings.asset(at) > afterAsset) {
-                balances.add(new Balance(account, holdings.asset(at), holdings.available(at), holdings.frozen(at)));
-            }
-        }
-        balances.sort(Comparator.comparingInt(Balance::asset));
-        return balances;
     }
 
     private OmsReply openOrders(OmsCall.GetOpenOrders get) {

@@ -5,6 +5,7 @@ import static io.kestrel.oms.RefusedException.refuseIf;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsChange.Transfer;
+import io.kestrel.protocol.Pressure;
 import io.kestrel.state.LongArray;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +59,10 @@ final class Treasury {
     /** Applies a transfer that has no earlier reply. Its outcome must be the audit trail's next entry. */
     List<Change.Event> transfer(Transfer transfer, long timeMs) {
         keys.use(transfer, timeMs, () -> {
+            refuseIf(
+                    state.venue.hasRules3() && state.venue.pressure(0) == Pressure.FULL,
+                    "the venue is overloaded: a disk or a stream's budget is used up; "
+                            + "once kestrel status is clear, send the transfer under a new key");
             rehearse(transfer.movements());
             new Occupancy(state).requireRoomFor(transfer.movements());
         });

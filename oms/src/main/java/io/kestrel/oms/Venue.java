@@ -41,6 +41,8 @@ final class Venue {
     private static final int QUOTE_UNITS = 3;
     private static final int TERM_WORDS = 4;
 
+    final UsedIds listed = new UsedIds();
+
     private final LongArray fields;
     /** By instrument: its index in the definitions (high half), whether it is retired, its state and its matching group. 0 is the venue. */
     private final LongArray listings;
@@ -191,6 +193,7 @@ final class Venue {
     void list(Instrument instrument, Terms given) {
         int id = instrument.id();
         if (matchingGroup(id) == 0) {
+            listed.add(id);
             listings.grow(id + 1);
             define(instrument);
             instrumentsInGroup.add(instrument.matchingGroup(), 1);

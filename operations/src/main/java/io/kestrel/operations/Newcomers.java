@@ -1,24 +1,31 @@
 package io.kestrel.operations;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
+import io.kestrel.client.Waiting;
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.stream.Host;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
 
 /** Brings groups that were added late up to what the others were told, before they are given anything to do. */
 final class Newcomers {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int CALLS_AT_ONCE = 256;
 
     private final Cluster cluster;
     private final Venue venue;
@@ -76,19 +83,45 @@ final class Newcomers {
         }
     }
 
-    /** A key that was revoked before a group came must not work there. */
+    /**
+     * A key that was revoked before a group came must not work there. Older rules took revocations that no group can be
+     * given: of subjects that no key can have, and of more keys than a group holds. Those must not keep the venue shut.
+     */
     void copyRevocations() throws IOException {
-        List<Identity> revoked = venue.groups().get(0).revocations();
+        List<Identity> revoked = venue.groups().get(0).revocations().stream()
+                .filter(key -> Identity.isSubject(key.subject()))
+                .toList();
         for (OmsClient group : venue.groups()) {
             Set<Identity> known = Set.copyOf(group.revocations());
             revoked.stream()
                     .filter(key -> !known.contains(key))
-                    .forEach(key -> group.change(new OmsChange.Revoke(key)));
+                    .forEach(key -> warnIfFull(key, () -> group.change(new OmsChange.Revoke(key))));
         }
-        for (Identity key : revoked) {
-            if (key.scope() != Scope.TRADE) {
-                maintenance.revokeOnReplicas(key);
+        List<Identity> shared =
+                revoked.stream().filter(Identity::reachesReplicas).toList();
+        for (String group : cluster.config().replicatedGroups()) {
+            for (int from = 0; from < shared.size(); from += CALLS_AT_ONCE) {
+                revokeOnReplicas(group, shared.subList(from, Math.min(shared.size(), from + CALLS_AT_ONCE)));
             }
+        }
+    }
+
+    private void revokeOnReplicas(String group, List<Identity> keys) throws IOException {
+        NodeClient leader = cluster.node(maintenance.leaderOf(group).name());
+        Map<Identity, CompletableFuture<DirectBuffer>> calls = new LinkedHashMap<>();
+        keys.forEach(key -> calls.put(key, leader.controlAsync(call -> new NodeMessage.Revoke(call, key), TIMEOUT)));
+        calls.forEach((key, call) -> warnIfFull(key, () -> Waiting.forResult(call)));
+    }
+
+    private static void warnIfFull(Identity key, Runnable revocation) {
+        try {
+            revocation.run();
+        } catch (KestrelException e) {
+            if (!String.valueOf(e.getMessage()).contains("its limit of " + Host.MAX_REVOKED + " revoked keys")) {
+                throw e;
+            }
+            System.err.println("warning: serial " + key.serial() + " of " + key.subject()
+                    + " is not revoked everywhere: " + e.getMessage());
         }
     }
 }

@@ -8,6 +8,12 @@ package io.kestrel.platform;
  */
 public record Identity(Scope scope, String subject, int serial) {
     public static final String SUBJECT = "[A-Za-z0-9._@-]{1,64}";
+    public static final String SUBJECT_RULE = "a key's subject is 1 to 64 letters, digits or . _ @ -";
+
+    /** Whether replicas must be told of its revocation. They take no trader's key, and none with an impossible subject. */
+    public boolean reachesReplicas() {
+        return scope != Scope.TRADE && isSubject(subject);
+    }
 
     public static boolean isSubject(String name) {
         return name.matches(SUBJECT);

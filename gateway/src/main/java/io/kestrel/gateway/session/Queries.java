@@ -67,6 +67,15 @@ final class Queries {
         private void onReply(OmsReply reply) {
             asked--;
             Query answered = queries.poll();
+            // Traders may go on from a page's last balance, so they are given no empty page but the last.
+            if (answered != null
+                    && answered.query() instanceof OmsCall.GetBalances get
+                    && reply instanceof OmsReply.Balances page
+                    && page.more()
+                    && page.balances().isEmpty()) {
+                queries.addFirst(new Query(get.after(page), answered.answer()));
+                answered = null;
+            }
             if (!queries.isEmpty()) {
                 turns.add(this);
             }

@@ -11,6 +11,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsCall;
@@ -25,6 +26,7 @@ import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -143,6 +145,33 @@ class SharesTest {
         // A reply counts 5 ns a byte, and a key has a tenth of the time.
         assertThat(besideOrders).isBetween(1_000_000L, 24_000_000L);
         assertThat(bytesAnswered(0)).isGreaterThan(2 * besideOrders);
+    }
+
+    @Test
+    void aTraderWithManyHoldingsIsGivenNoEmptyPageOfBalances() {
+        TradingFloor floor = new TradingFloor();
+        for (int first = 1_000; first < 13_000; first += 1_000) {
+            floor.change(
+                    1,
+                    new OmsChange.ListInstruments(IntStream.range(first, first + 1_000)
+                            .mapToObj(id -> new Instrument(id, "X" + id, "1", "1", 1).withAssets(id, 999))
+                            .toList()));
+        }
+        floor.change(
+                1,
+                new OmsChange.Transfer(
+                        "many",
+                        IntStream.range(10_000, 13_000)
+                                .mapToObj(asset -> new OmsChange.Movement(BYSTANDER, asset, 1))
+                                .toList()));
+        Seat seat = floor.logOn(BYSTANDER, WATCHED);
+        List<OmsReply> replies = new ArrayList<>();
+
+        seat.session.query(new OmsCall.GetBalances(BYSTANDER, 1, BYSTANDER), replies::add);
+        floor.await("the page has come", () -> !replies.isEmpty());
+
+        assertThat(((OmsReply.Balances) replies.get(0)).balances().get(0).asset())
+                .isEqualTo(10_000);
     }
 
     @Test
