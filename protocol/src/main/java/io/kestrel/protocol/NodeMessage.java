@@ -185,6 +185,16 @@ public sealed interface NodeMessage {
     @Tag(52)
     record TakeSnapshot(long call) implements Control {}
 
+    /**
+     * For a few seconds the node starts no snapshot unasked, so one that is asked for starts at once and is not replaced.
+     * The answer is {@link Rejected} while a snapshot is being written, and the hold is renewed all the same.
+     */
+    @Tag(110)
+    record HoldSnapshots(long call) implements Control {
+        /** A release that knows this version of the rules knows this message. */
+        public static final int SINCE_RULES = 3;
+    }
+
     /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
     @Tag(53)
     record ForceAdmission(long call) implements Control {}

@@ -5,6 +5,9 @@ final class Compactor {
     /** Of applying. A random quarter, the wait for a turn and a cold process can bring a replay to twice this. */
     private static final long SNAPSHOT_EVERY_NS = 5_000_000_000L;
 
+    /** A backup renews its hold far more often, and one that has died costs only this delay. */
+    private static final long HOLD_NS = 5_000_000_000L;
+
     final Turns turns;
 
     private final Replica replica;
@@ -12,6 +15,7 @@ final class Compactor {
     private final Log log;
     private long dueAfterBytes;
     private long dueAtSpentNs;
+    private long heldUntilNs;
     private boolean wanted;
 
     Compactor(Replica replica) {
@@ -19,11 +23,18 @@ final class Compactor {
         this.applier = replica.applier;
         this.log = replica.log;
         turns = new Turns(replica);
+        heldUntilNs = replica.platform.nanoTime();
         drawThresholds();
     }
 
     void requestSnapshot() {
         wanted = true;
+    }
+
+    /** Puts off the snapshots that nobody has asked for. Returns whether one that is asked for now would start at once. */
+    boolean holdSnapshots() {
+        heldUntilNs = replica.platform.nanoTime() + HOLD_NS;
+        return !wanted && !replica.snapshots.isBusy();
     }
 
     /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
@@ -42,6 +53,7 @@ final class Compactor {
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
         due = due && (!patient || (replica.snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
+        due = due && (replica.platform.nanoTime() - heldUntilNs >= 0 || replica.isLogFull());
         // What a node replays by itself may yet be given up by a forced admission.
         if ((wanted || (due && !awaited && replica.hasLeader())) && !replica.snapshots.isBusy()) {
             wanted = false;

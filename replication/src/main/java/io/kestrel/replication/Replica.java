@@ -236,6 +236,8 @@ public final class Replica {
         if (request instanceof NodeMessage.TakeSnapshot) {
             compactor.requestSnapshot();
             return "";
+        } else if (request instanceof NodeMessage.HoldSnapshots) {
+            return compactor.holdSnapshots() ? "" : name() + " is writing a snapshot";
         } else if (request instanceof NodeMessage.ForceAdmission) {
             return force();
         } else if (!isLeading()) {
