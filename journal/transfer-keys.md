@@ -33,6 +33,21 @@ small filters could grow with the memory, but its mistakes add up over the chain
 At first `capacity` showed the bytes of all records. Keys and the audit trail are full in normal use, which read 75%, while
 revocations could be refused at 10%. It now shows only what cannot make room.
 
+## One key in several groups
+
+Each group had its own keys, so one ID sent for accounts of two groups was paid in both.
+
+| Option | Why not, or why |
+| --- | --- |
+| A hash of the key picks the group that keeps it | Adding a group moves keys, and those already paid are in the wrong place |
+| The first group keeps all keys | It does not know those that other groups have already paid |
+| Ask the other groups first | Two senders at once both find nothing |
+| **Use the key up in every other group, then pay** | Chosen. It needs no new message or state, so it also holds during an upgrade and after groups are added |
+
+The key is used up by a transfer of no movements. Two transfers of one key for different groups each need that in the group where the
+other pays, so at most one is paid; if they race, both may be refused. The price is that every group holds every key, and that a
+transfer needs all groups to answer.
+
 ## Keys that lost their characters
 
 Under `LANG=C`, Java turns each non-ASCII byte of an argument into U+FFFD, so `Überweisung-ä` and `Überweisung-ö` were one key.

@@ -54,8 +54,7 @@ final class FundsCommands {
             }
             var movement = new OmsChange.Movement(account, asset, sign * amount);
             boolean repeated = cluster.venue()
-                    .holderOf(account)
-                    .change(new OmsChange.Transfer(id, List.of(movement), issued.toEpochMilli()))
+                    .transfer(new OmsChange.Transfer(id, List.of(movement), issued.toEpochMilli()))
                     .repeated();
             System.out.println(repeated ? "already done" : "done");
         }

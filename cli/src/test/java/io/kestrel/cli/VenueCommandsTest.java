@@ -12,6 +12,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,21 @@ class VenueCommandsTest {
                 .containsExactly(
                         "account,asset,available,frozen,symbol,decimals,available_amount,frozen_amount",
                         "2,0,60,0,,0,60,0");
+    }
+
+    @Test
+    void aTransferIdIsPaidOnceInTheWholeVenue() {
+        // Straight to one group, as an earlier release's command sent it.
+        cluster.venue().holderOf(18).change(new OmsChange.Transfer("old", List.of(new OmsChange.Movement(18, 0, 1))));
+        local.ok("deposit --account 17 --asset 0 --amount 10 --id odd");
+        local.ok("deposit --account 18 --asset 0 --amount 100 --id even");
+
+        for (String again : List.of("17 --amount 1 --id old", "18 --amount 10 --id odd", "17 --amount 100 --id even")) {
+            local.run("deposit --asset 0 --account " + again).failedWith(1, "used for a transfer with other content");
+        }
+        assertThat(local.ok("deposit --account 18 --asset 0 --amount 1 --id old"))
+                .containsExactly("already done");
+        assertThat(local.ok("balances")).contains("17,0,10,0,,0,10,0", "18,0,101,0,,0,101,0");
     }
 
     @Test

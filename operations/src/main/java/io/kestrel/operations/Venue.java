@@ -47,6 +47,20 @@ public final class Venue {
         throw away != null ? away : new IllegalArgumentException("there is no account " + account);
     }
 
+    /**
+     * Applies a transfer in the group that holds its accounts, and its key once in the whole venue: every other group first
+     * uses the key up on a transfer of nothing, which fails if it has moved funds there. So all groups must answer.
+     */
+    public OmsReply.Done transfer(OmsChange.Transfer transfer) {
+        if (transfer.movements().isEmpty()) {
+            throw new IllegalArgumentException("a transfer needs a movement");
+        }
+        OmsClient holder = holderOf(transfer.movements().get(0).account());
+        var claim = new OmsChange.Transfer(transfer.key(), List.of(), transfer.issuedMs());
+        groups.stream().filter(group -> !group.equals(holder)).forEach(group -> group.change(claim));
+        return holder.change(transfer);
+    }
+
     /** Tries every group even if one fails, since a halt must reach those that it can. Then send it again. */
     public void changeEverywhere(OmsChange change) {
         List<String> failures = new ArrayList<>();
