@@ -135,10 +135,10 @@ record Executions(Tickets tickets, Replies replies) {
 
     private Message onCancelled(Report report) {
         Ticket cause = causeOf(report);
-        if (cause != null && cause.request.action == Action.AMEND && cause.request.quantity <= report.filled) {
+        if (cause != null && cause.leavesNothingAfter(report.filled)) {
             // In FIX the replace has lowered OrderQty to CumQty, which leaves the order filled.
             Ticket filled = updated(report, 0);
-            filled.request.price = cause.request.price;
+            filled.request.price = cause.request.hasPrice() ? cause.request.price : report.orderPrice;
             return replaced(filled, cause, report);
         }
         Ticket order = updated(report, report.quantity);

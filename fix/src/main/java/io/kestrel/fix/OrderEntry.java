@@ -176,11 +176,16 @@ final class OrderEntry {
         Rejection.unless(!isFull(), CxlRejReason.OTHER, FULL);
         Rejection.unless(
                 OrderTerms.rests(terms.tif()), CxlRejReason.OTHER, "only a limit order that rests can replace another");
-        Rejection.unless(terms.lots() > order.carriedLots, CxlRejReason.OTHER, "OrderQty must be above CumQty");
         Rejection.unless(
                 terms.instrument() == order.request.instrument, CxlRejReason.OTHER, "the instrument is retired");
-        terms.writeTo(ticket.request);
-        ticket.request.quantity -= order.carriedLots;
+        if (terms.lots() > order.carriedLots) {
+            terms.writeTo(ticket.request);
+            ticket.request.quantity -= order.carriedLots;
+        } else {
+            // The orders that this one replaced have filled the new total, and no amend has a total of nothing.
+            ticket.request.action = Action.REDUCE;
+            ticket.request.quantity = Ticket.ALL_LOTS;
+        }
         order.amendment = lastRequest + 1;
         tickets.put(order);
     }

@@ -1,6 +1,7 @@
 package io.kestrel.fix;
 
 import io.kestrel.gateway.session.Listed;
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
@@ -18,6 +19,9 @@ final class Ticket {
      * chains of orders, and requests to replace or reduce: a replace is now an amend, which keeps its order.
      */
     static final char REPLACED = '5';
+
+    /** The quantity of a reduce that stands for a replace down to what such a chain has filled. */
+    static final long ALL_LOTS = Long.MAX_VALUE;
 
     private static final Codec<String> TEXT = Codec.of(String.class);
 
@@ -88,6 +92,13 @@ final class Ticket {
 
     boolean isOrder() {
         return orderId != 0;
+    }
+
+    /** Whether this is a replace whose OrderQty is used up once its order has filled these lots. */
+    boolean leavesNothingAfter(long filled) {
+        return request.action == Action.AMEND
+                ? request.quantity <= filled
+                : request.action == Action.REDUCE && request.quantity == ALL_LOTS;
     }
 
     boolean isNamed(String name) {

@@ -76,11 +76,8 @@ public final class Listings {
             learn(page.assets());
             int lastId = id;
             for (OmsReply.Listing listing : page.listings()) {
-                Instrument one = listing.instrument();
-                Listed listed = Listed.of(one, listing.terms().retired());
-                bySymbol.put(one.symbol(), listed);
-                byId.put(one.id(), listed);
-                lastId = one.id();
+                add(listing.instrument(), listing.terms().retired());
+                lastId = listing.instrument().id();
             }
             if (page.more()) {
                 readAfter(lastId, round);
@@ -88,6 +85,12 @@ public final class Listings {
                 finish(round);
             }
         });
+    }
+
+    void add(Instrument instrument, boolean retired) {
+        Listed listed = Listed.of(instrument, retired);
+        bySymbol.put(instrument.symbol(), listed);
+        byId.put(instrument.id(), listed);
     }
 
     private void finish(Set<Runnable> round) {
