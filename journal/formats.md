@@ -46,8 +46,8 @@ end. A time of zero means "from 0.1.0", and such a message is written as 0.1.0 w
 ## Rules
 
 Every change of behaviour belongs to a version of the rules, and the log says where each starts. Version 2 is the
-baseline: a leader proposes it before anything else, so an operator has no step to forget, and version 1 only replays old
-entries. A new group starts at the newest version. In any other, a leader that knows a later one asks every member, and
+baseline: a leader leaves version 1 before anything else, so an operator has no step to forget, and version 1 only replays old
+entries. A group that is new, or comes from 0.1.0, starts at the newest version. In any other, a leader that knows a later one asks every member, and
 starts it when all have said in one round that they know it. An operator's command did that at first, but version 3 corrects
 wrong answers, and a forgotten step would have kept them. The price is that the last member's upgrade cannot be taken back.
 

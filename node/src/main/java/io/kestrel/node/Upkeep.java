@@ -75,9 +75,8 @@ final class Upkeep {
         }
         Rules rules = parts.host().machine().rules();
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
-            // A new group has no members on an earlier release. Any other waits for the RulesSurvey.
-            int version = parts.host().isBlank() ? rules.known() : Rules.BASELINE;
-            parts.proposer().propose(new LogCommand.StartRules(version), applied -> {});
+            // The group is new or comes from 0.1.0, so all its members start on this release.
+            parts.proposer().propose(new LogCommand.StartRules(rules.known()), applied -> {});
         }
         parts.proposer()
                 .propose(

@@ -12,8 +12,8 @@ public record Rules(int known, int started) {
     public static final Codec<Rules> CODEC = Codec.of(Rules.class);
 
     /**
-     * Every node that can join this one's group knows this version, so a leader starts it before anything else. Older
-     * rules only replay old logs. Newer ones start in a new group at once, and in any other when all members know them.
+     * Every node that can join this one's group knows this version. A group below it is new or was stopped
+     * for its upgrade, so its leader starts the newest before anything else. Any other waits until all members know them.
      */
     public static final int BASELINE = 2;
 
