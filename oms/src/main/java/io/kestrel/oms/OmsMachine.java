@@ -298,6 +298,7 @@ public final class OmsMachine implements Machine {
     @Override
     public void restore(InputStream image) throws IOException {
         state.restore(image);
+        LossyRestore.applyRest(image, state);
         checkRules();
         matching.openStreams();
     }

@@ -36,6 +36,14 @@ final class Revocations {
         }
     }
 
+    /** Takes back a key that a restore would forget, whatever the limits: it has been within them before. */
+    void keep(Identity key, boolean counted) {
+        if (counted && key.reachesReplicas() && !contains(key)) {
+            countShared(key);
+        }
+        add(key);
+    }
+
     void startRules3() {
         IntStream.range(0, keys.size())
                 .mapToObj(keys::get)

@@ -1,0 +1,46 @@
+package io.kestrel.oms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Image;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LossyRestoreTest {
+    private static final Identity BEFORE = new Identity(Scope.READ, "risk", 1);
+    private static final Identity SINCE = new Identity(Scope.TRADE, "1", 1);
+
+    @Test
+    void theGroupIsHaltedAndRefusesEveryRevokedKeyBeforeItsFirstEntry() throws IOException {
+        TestOms oms = new TestOms(1);
+        oms.apply(new OmsChange.Revoke(BEFORE));
+        var bytes = new ByteArrayOutputStream();
+        Image image = oms.machine.image();
+        for (boolean more = true; more; ) {
+            byte[] piece = new byte[1 << 16];
+            ByteBuffer chunk = ByteBuffer.wrap(piece);
+            more = image.writeTo(chunk);
+            bytes.write(piece, 0, chunk.position());
+        }
+        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(SINCE, BEFORE))))
+                .byteArray());
+
+        oms.machine = new OmsMachine(1, stream -> new TestStream());
+        oms.machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
+
+        assertThat(oms.query(new OmsCall.GetVenue(), OmsReply.Venue.class).state())
+                .isEqualTo(TradingState.HALTED);
+        assertThat(oms.machine.revocations(0)).containsExactly(BEFORE, SINCE);
+    }
+}
