@@ -15,7 +15,14 @@ Only matching knows at the moment of the amend, but a resting order there keeps 
 
 The price is that a reduce must now look its order up when it is admitted. The lookahead fetches those lines with the rest.
 A reduce that 0.1.0 had sent, and that is still on its way at the upgrade, is not counted until its result comes. An amend
-in between leaves too few lots open, never too many.
+in between leaves too few lots open, never too many, and its report says how many. We thought that was the end of it, but the
+total before stayed too high, so an order amended to 20 had 16, and one amended to 3 was cancelled.
+
+| Option | Why not, or why |
+| --- | --- |
+| Count the reduces that are on their way at the upgrade | The first rules keep only their numbers, and more state would change their digest |
+| Refuse amends until those requests are settled | A request that rests has no result, so nothing says when that is |
+| **Take the first result's shortfall off the totals** | Chosen. Amends admitted before that result still fall short, and no later one does |
 
 ## What to freeze
 
@@ -40,6 +47,10 @@ one pass gives the sum. An order with none costs a flag test. An order may have 
 Reports carry the total by which the fills beat the order's price. An amend moves that total by the change of price times
 the filled lots, so it can now be negative. A separate sum of costs would have added a field to every report.
 
+That total must fit in 64 bits, so an amend is refused if its price times its total does not. We first guarded only sells,
+believing that a buy's frozen funds proved it. They cover only the open lots: 10^10 lots filled at 100 ticks, and the last one moved to 10^10 ticks,
+overflowed it. Letting the total wrap would keep the cost exact, but every client would have had to change its formula.
+
 ## Cancelling everything
 
 `cancel_all` of instrument 0 goes out as one request for each instrument with an order, since matching has no index by
@@ -48,6 +59,11 @@ order on a slower group could then fill after the trader had been told.
 
 The first version read up to 5,000 orders and sent a request for each instrument at every repeat and every disconnect, for as
 long as a matching group was down. An account now remembers the request through which it is being cancelled.
+
+Passing over those orders had a hole: their cancels might not have reached a slow matching group when the other groups' receipts gave
+"accepted", and a trader of another order-management group could still fill them. Cancelling them again would bring back the
+cost above, and waiting for the earlier receipts would need a table of waiting answers. So the request goes, as one part that cancels
+nothing, to each such group, and its receipt follows theirs. Finding those groups reads at most 64 orders; beyond that every busy group is waited for.
 
 A second logon used to replace cancel-on-disconnect with its own choice.
 

@@ -48,6 +48,9 @@ The key is used up by a transfer of no movements. Two transfers of one key for d
 other pays, so at most one is paid; if they race, both may be refused. The price is that every group holds every key, and that a
 transfer needs all groups to answer.
 
+A full disk refuses transfers, and advises a new key. From a group that only reserves the key, that advice could have doubled a
+transfer which was paid before the group was added. So a reservation writes to no stream, and no pressure refuses it.
+
 ## Keys that lost their characters
 
 Under `LANG=C`, Java turns each non-ASCII byte of an argument into U+FFFD, so `Überweisung-ä` and `Überweisung-ö` were one key.

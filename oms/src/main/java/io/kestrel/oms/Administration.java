@@ -50,10 +50,14 @@ final class Administration {
         if (earlier.isPresent()) {
             return earlier.get();
         }
-        String action = AuditText.of(call.change());
+        boolean reserves = call.change() instanceof Transfer transfer && treasury.onlyReserves(transfer);
+        String action = AuditText.of(call.change()) + (reserves ? "the key is kept for another group" : "");
         try {
             List<Change.Event> effects = apply(call.change(), timeMs);
-            publish(state.auditTrail.add(timeMs, call.by(), action, ""), effects);
+            AuditEntry entry = state.auditTrail.add(timeMs, call.by(), action, "");
+            if (!reserves) {
+                publish(entry, effects);
+            }
             return new OmsReply.Done(false);
         } catch (RefusedException e) {
             return new OmsReply.Failed(state.auditTrail

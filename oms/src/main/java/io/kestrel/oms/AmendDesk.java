@@ -40,6 +40,10 @@ final class AmendDesk {
             return Outcome.INVALID_TIF;
         }
         int order = orders.targetOf(request);
+        if (state.venue.hasRules3()) {
+            // The second rules could leave a total too high for good.
+            amends.onReduced(order);
+        }
         long record = orders.view(order);
         boolean mayBeOpen = amends.totalAfterAll(record) > orders.filled(record);
         request.totalBefore = mayBeOpen ? amends.totalAfterAll(record) : 0;
@@ -50,7 +54,7 @@ final class AmendDesk {
             outcome = idle.admit(request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED && mayBeOpen) {
-            outcome = addVersion(order, request);
+            outcome = addVersion(order, request, onlyLowers);
         }
         if (outcome == Outcome.ACCEPTED && counts) {
             state.limits.countOrder(request.slot, timeMs);
@@ -68,14 +72,20 @@ final class AmendDesk {
         return state.limits.isTooFast(request.slot, timeMs) ? Outcome.RATE_LIMITED : Outcome.ACCEPTED;
     }
 
-    private Outcome addVersion(int order, Incoming request) {
+    private boolean isBounded(long order, Incoming request, boolean onlyLowers) {
+        return OpenOrders.buys(order)
+                ? state.venue.hasRules3() && !onlyLowers
+                : request.price != amends.priceAfterAll(order);
+    }
+
+    private Outcome addVersion(int order, Incoming request, boolean onlyLowers) {
         long record = orders.view(order);
         if (amends.countFor(record) >= Amends.MAX_FOR_ORDER) {
             return Outcome.RATE_LIMITED;
         }
-        // Reports state the fills' cost against the order's price, so even a sell's price times its lots must fit.
-        boolean moves = request.price != amends.priceAfterAll(record);
-        if (moves && !OpenOrders.buys(record) && request.price > Long.MAX_VALUE / request.quantity) {
+        // Reports state the fills' cost against the order's price, so its price times its total must fit. A buy's funds
+        // prove that only for the lots that are still open.
+        if (Collateral.times(request.price, request.quantity) < 0 && isBounded(record, request, onlyLowers)) {
             return Outcome.INVALID_PRICE;
         }
         long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);

@@ -116,6 +116,18 @@ final class Amends {
         }
     }
 
+    /**
+     * An amend has left fewer lots than its total, because matching took a reduce that was never counted for a fill. It
+     * does the same to the amends on their way, and to no later one once the totals say so.
+     */
+    void onShortfall(int order, long lots) {
+        long record = orders.view(order);
+        for (int amend = dearest(record); amend != Pool.NONE; amend = cheaper(amend)) {
+            pool.set(amend, TOTAL, Math.max(0, total(amend) - lots));
+        }
+        setTotalAfterAll(order, Math.max(0, totalAfterAll(record) - lots));
+    }
+
     private void link(long order, int dearer, int amend) {
         if (dearer == Pool.NONE) {
             changes.set(indexOf(order) + DEAREST, amend);

@@ -74,7 +74,7 @@ final class Collateral {
     }
 
     /** Negative if the product overflows, or if one factor is negative and the other positive. */
-    private static long times(long factor, long other) {
+    static long times(long factor, long other) {
         return Math.multiplyHigh(factor, other) == 0 ? factor * other : -1;
     }
 }

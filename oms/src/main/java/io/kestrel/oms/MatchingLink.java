@@ -11,6 +11,8 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
+import java.util.BitSet;
+import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class MatchingLink {
 
     static final int MAX_NAMED_ORDERS = 50_000;
 
+    /** With more orders than this being cancelled, any matching group is taken to have some. */
+    static final int MAX_CANCELLING_READ = 64;
+
     private final int omsGroup;
     private final OmsState state;
     private final Outboxes outboxes;
@@ -30,6 +35,9 @@ final class MatchingLink {
     private final Request cancel = new Request();
     /** How often that cancel has been sent. */
     private int parts;
+
+    /** The matching groups that it has gone to. */
+    private final BitSet sentTo = new BitSet();
 
     private long cancelWork;
 
@@ -78,10 +86,37 @@ final class MatchingLink {
         return state.orders.firstAfter(slot, cancelledThrough(slot)) != Pool.NONE;
     }
 
-    /** Sends a trader's mass cancel as one for each instrument. If there is none, it goes as it is to {@code anyGroup}. */
-    void cancelEverywhere(Incoming request, int anyGroup) {
+    /** The matching groups that may have yet to commit the cancel of an order that a mass cancel would pass over. */
+    List<Integer> stillCancelling(int slot, List<Integer> groups) {
+        OpenOrders open = state.orders;
+        BitSet concerned = new BitSet();
+        int order = open.firstAfter(slot, 0);
+        for (int read = 0; order != Pool.NONE && open.request(open.view(order)) <= cancelledThrough(slot); read++) {
+            if (read == MAX_CANCELLING_READ) {
+                groups.forEach(concerned::set);
+                break;
+            }
+            cancelWork++;
+            concerned.set(state.venue.matchingGroup(OpenOrders.instrument(open.view(order))));
+            order = open.next(order);
+        }
+        return groups.stream()
+                .filter(group -> concerned.get(group) && state.sent.waiting(group) > 0)
+                .toList();
+    }
+
+    /**
+     * Sends a trader's mass cancel as one for each instrument. It goes as it is, which cancels nothing, to the rest of
+     * {@code awaited}, so that its receipts follow the earlier cancels. If it has gone nowhere, it goes to {@code anyGroup}.
+     */
+    void cancelEverywhere(Incoming request, List<Integer> awaited, int anyGroup) {
         begin(Action.CANCEL_ALL, request.slot, request.number);
         cancelTheRest(request.slot);
+        for (int group : awaited) {
+            if (!sentTo.get(group)) {
+                send(group, 0);
+            }
+        }
         if (parts == 0) {
             send(anyGroup, 0);
         }
@@ -144,6 +179,7 @@ final class MatchingLink {
         cancel.account = state.accounts.getInt(slot, Accounts.ID);
         cancel.number = number;
         parts = 0;
+        sentTo.clear();
     }
 
     private void cancelAfter(int slot, long request) {
@@ -183,6 +219,7 @@ final class MatchingLink {
         cancel.write(outbox.begin());
         outbox.end();
         parts++;
+        sentTo.set(group);
         if (cancel.number == 0) {
             state.sent.add(group, Pool.NONE, 0);
         } else {

@@ -97,26 +97,33 @@ final class RequestDesk {
         return idle.admit(request, group, timeMs);
     }
 
-    /** Only what stops the whole venue stops it, because an answer of "accepted" must leave no order behind. */
+    /** No one instrument's state stops it, because an answer of "accepted" must leave no order behind. */
     private void cancelEverywhere(long account, Incoming request, long timeMs) {
         List<Integer> groups = venue.matchingGroups();
+        List<Integer> awaited = venue.hasRules3() ? matching.stillCancelling(request.slot, groups) : List.of();
         Outcome outcome = Outcome.ACCEPTED;
         if (groups.isEmpty()) {
             outcome = Outcome.UNKNOWN_INSTRUMENT;
         } else if (venue.state(0) == TradingState.HALTED) {
             outcome = Outcome.HALTED;
-        } else if (venue.pressure(0) == Pressure.FULL) {
+        } else if (venue.pressure(0) == Pressure.FULL || awaited.stream().anyMatch(this::hasNoRoomToWait)) {
             outcome = Outcome.OVERLOADED;
         } else if (!matching.hasOrdersToCancel(request.slot)) {
-            boolean full = venue.pressure(groups.get(0)) == Pressure.FULL;
-            outcome = full ? Outcome.OVERLOADED : idle.admit(request, groups.get(0), timeMs);
+            int group = (awaited.isEmpty() ? groups : awaited).get(0);
+            outcome = venue.pressure(group) == Pressure.FULL ? Outcome.OVERLOADED : idle.admit(request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
-            matching.cancelEverywhere(request, groups.get(0));
+            matching.cancelEverywhere(request, awaited, groups.get(0));
             windows.record(account, request, ResendWindows.PENDING);
         } else {
             refuse(account, request, outcome, timeMs);
         }
+    }
+
+    /** Waiting for a group takes a place in its queue but cancels nothing there, so it could be repeated without end. */
+    private boolean hasNoRoomToWait(int group) {
+        return venue.pressure(group) == Pressure.FULL
+                || sent.waiting(group) >= 2 * capacities.of(Capacity.WAITING_REQUESTS);
     }
 
     private void onOtherNumber(long account, Incoming request) {

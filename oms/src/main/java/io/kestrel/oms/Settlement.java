@@ -168,7 +168,11 @@ final class Settlement {
         }
         long cause = amends.request(amend);
         long held = collateral.heldBy(record);
+        long shortfall = amends.total(amend) - orders.filled(record) - result.open;
         amends.remove(slot, record, amend);
+        if (shortfall != 0 && venue.hasRules3()) {
+            amends.onShortfall(order, shortfall);
+        }
         orders.amend(order, result.price, result.open);
         long freed = held - collateral.heldBy(record);
         holdings.unfreeze(OpenOrders.holding(record), freed, freed);

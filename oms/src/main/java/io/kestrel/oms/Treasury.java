@@ -60,7 +60,7 @@ final class Treasury {
     List<Change.Event> transfer(Transfer transfer, long timeMs) {
         keys.use(transfer, timeMs, () -> {
             refuseIf(
-                    state.venue.hasRules3() && state.venue.pressure(0) == Pressure.FULL,
+                    state.venue.hasRules3() && state.venue.pressure(0) == Pressure.FULL && !onlyReserves(transfer),
                     "the venue is overloaded: a disk or a stream's budget is used up; "
                             + "once kestrel status is clear, send the transfer under a new key");
             rehearse(transfer.movements());
@@ -82,6 +82,14 @@ final class Treasury {
                     movement.amount()));
         }
         return moved;
+    }
+
+    /**
+     * Whether it only uses up the key of another group's transfer. That writes to no stream, so no pressure refuses it, which
+     * could make a transfer that was paid long ago look refused.
+     */
+    boolean onlyReserves(Transfer transfer) {
+        return transfer.movements().isEmpty() && state.venue.hasRules3();
     }
 
     /** Runs through the movements on scratch copies, so that a transfer is refused before any of it is applied. */

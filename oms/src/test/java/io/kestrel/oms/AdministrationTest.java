@@ -36,6 +36,22 @@ class AdministrationTest {
     }
 
     @Test
+    void aKeyIsReservedForAnotherGroupUnderAnyPressureAndInNoStream() {
+        long changes = oms.stream("changes-1").lastId();
+        oms.command(TestOms.NODE, new OmsCall.SetPressure(0, Pressure.FULL));
+        oms.apply(transfer("a"));
+        oms.command(TestOms.NODE, new OmsCall.SetPressure(0, Pressure.NONE));
+
+        assertThat(failure(transfer("a", new Movement(1, 0, 10)))).contains("other content");
+        assertThat(oms.change(transfer("a"))).isEqualTo(new OmsReply.Done(true));
+        assertThat(oms.stream("changes-1").lastId()).isEqualTo(changes);
+        assertThat(oms.query(new OmsCall.GetAuditTrail(3), OmsReply.AuditTrail.class)
+                        .entries())
+                .map(OmsReply.AuditEntry::action)
+                .startsWith("transfer a: the key is kept for another group");
+    }
+
+    @Test
     void aRefusedTransferMovesNothingAndStaysRefused() {
         Transfer overdraft = transfer("b", new Movement(3, 1, 5), new Movement(1, 0, -4));
         assertThat(failure(overdraft)).isEqualTo("cannot move -4 of asset 0 for account 1: insufficient funds");
@@ -84,7 +100,7 @@ class AdministrationTest {
 
     @Test
     void aListingIsAllOrNothingAndNeverChanges() {
-        Instrument gold = new Instrument(9, "XAU/USD", "0.05", "0.001", 2);
+        Instrument gold = new Instrument(9, "XAU/USD", "0.05", "0.2", 2);
         assertThat(failure(list(gold, new Instrument(10, "I1", "1", "1", 1)))).contains("symbol I1 is taken");
         assertThat(failure(list(new Instrument(10, "A B", "1", "1", 1)))).contains("needs a symbol");
         assertThat(failure(list(new Instrument(10, "A", "0.00", "1", 1)))).contains("positive decimals");
@@ -93,7 +109,7 @@ class AdministrationTest {
         oms.apply(list(gold));
         oms.apply(list(gold));
 
-        assertThat(failure(list(new Instrument(9, "XAU/USD", "0.05", "0.001", 1))))
+        assertThat(failure(list(new Instrument(9, "XAU/USD", "0.05", "0.2", 1))))
                 .contains("listed already");
         assertThat(oms.query(new OmsCall.GetInstruments(4), OmsReply.Instruments.class)
                         .listings())

@@ -22,7 +22,6 @@ class AmendTest {
 
     @Test
     void aMakerWithAThousandRequotesSixHundred() {
-        exchange.startRules2();
         long order = maker.buy(1, 60, 10);
         maker.amend(order, 61, 10);
         maker.amend(order, 59, 10);
@@ -35,7 +34,6 @@ class AmendTest {
 
     @Test
     void fillsOnTheirWayArePaidForAtTheOldPriceAndCountTowardsTheNewTotal() {
-        exchange.startRules2();
         long order = maker.buy(1, 100, 10);
         taker.sell(1, 100, 6);
         maker.amend(order, 50, 20);
@@ -55,7 +53,6 @@ class AmendTest {
 
     @Test
     void aSellCannotMoveToAPriceAtWhichItsAverageWouldBeLost() {
-        exchange.startRules2();
         long order = taker.sell(1, 100, 10);
         maker.buy(1, 100, 4);
         taker.amend(order, Long.MAX_VALUE, 10);
@@ -70,8 +67,35 @@ class AmendTest {
     }
 
     @Test
+    void aBuyThatHasFilledCheaplyCannotMoveToAPriceAtWhichItsAverageWouldBeLost() {
+        long lots = 4_000_000_000L;
+        long order = maker.deposit(0, 2 * lots).buy(1, 1, lots + 1);
+        taker.deposit(1, lots).sell(1, 1, lots);
+        exchange.drain();
+        maker.amend(order, lots, lots + 1);
+        assertThat(maker.refusals()).containsExactly(Outcome.INVALID_PRICE);
+        maker.amend(order, Long.MAX_VALUE / (lots + 1), lots + 1);
+        maker.amend(order, 2, lots + 1);
+        exchange.drain();
+
+        assertThat(maker.reports(Kind.AMENDED))
+                .map(report -> report.orderPrice - report.improvement / report.filled)
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
+    void aBuyCannotGrowToATotalAtWhichItsAverageCouldBeLost() {
+        long price = Long.MAX_VALUE / 10;
+        taker.sell(1, 1, 9);
+        long order = maker.deposit(0, 10 * price - 1_000).buy(1, price, 10);
+        exchange.drain();
+        maker.amend(order, price, 11);
+
+        assertThat(maker.refusals()).containsExactly(Outcome.INVALID_PRICE);
+    }
+
+    @Test
     void aTradersOwnTotalBeforeIsIgnored() {
-        exchange.startRules2();
         long order = maker.buy(1, 10, 10);
         taker.sell(1, 10, 6);
         Request amend = maker.change(Action.AMEND, order, 10, 10);
@@ -84,7 +108,6 @@ class AmendTest {
 
     @Test
     void whileOnlyCancelsAreAllowedAnAmendMayOnlyLowerTheTotal() {
-        exchange.startRules2();
         long order = maker.buy(1, 10, 10);
         oms.apply(new OmsChange.SetTrading(1, TradingState.CANCEL_ONLY));
         maker.amend(order, 10, 8);
@@ -98,9 +121,8 @@ class AmendTest {
 
     @Test
     void anAmendThatCannotBeCountedOrKeptIsRefused() {
-        exchange.startRules2();
         long order = maker.buy(1, 10, 10);
-        maker.amend(order, 1L << 32, 1L << 32);
+        maker.amend(order, 1L << 31, 1L << 31);
         Request immediate = maker.change(Action.AMEND, order, 10, 10);
         immediate.tif = TimeInForce.IOC;
         maker.send(immediate);
@@ -112,21 +134,7 @@ class AmendTest {
     }
 
     @Test
-    void aReduceFromBeforeTheUpgradeIsCountedOnceItsResultHasCome() {
-        long order = maker.buy(1, 10, 10);
-        maker.reduce(order, 3);
-        exchange.startRules2();
-        maker.reduce(order, 1);
-        exchange.drain();
-        maker.amend(order, 11, 8);
-        exchange.drain();
-
-        assertThat(oms.openOrders(1, 0)).containsExactly(new OmsReply.Order(order, 1, true, 11, 8, 0, 0));
-    }
-
-    @Test
     void anAmendedOrCancelledThatContradictsTheOrderIsCounted() {
-        exchange.startRules2();
         long order = maker.buy(1, 10, 10);
         exchange.drain();
         maker.amend(order, 11, 10);

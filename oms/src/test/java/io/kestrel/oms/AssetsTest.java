@@ -36,7 +36,6 @@ class AssetsTest {
     void etherBoughtForDollarsIsSoldForBitcoinAtExactlyItsPrice() {
         Exchange exchange = new Exchange(2, 1, 2);
         for (TestOms oms : exchange.groups) {
-            oms.apply(new OmsChange.SetRules(2));
             oms.apply(name(USD, "USD", 7));
             oms.apply(name(BTC, "BTC", 8));
             oms.apply(name(ETH, "ETH", 9));
@@ -115,14 +114,14 @@ class AssetsTest {
 
     @Test
     void anUpgradeRetiresTheListingsThatDisagreeAndTheirOrdersWindDown() {
-        Exchange exchange = new Exchange(1, 1, 1, List.of(old(ETH_USD), old(BTC_USD)));
+        Exchange exchange = Exchange.underRules(1, 1, 1, 1, List.of(old(ETH_USD), old(BTC_USD)));
         TestOms oms = exchange.groupOf(1);
         oms.apply(new OmsChange.Transfer("a", List.of(new Movement(1, 0, 1_000))));
         oms.submit(batch -> Submission.login(batch, 1, 1, 1, 1, 0));
         send(oms, ETH_USD, Requests.buy(1, 1, 10, 5));
         exchange.drain();
 
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         assertThat(listings(oms)).map(Listing::terms).containsExactly(Terms.PLAIN, new Terms(1, 1, true));
         assertThat(oms.machine.alarms()).singleElement().asString().contains("retired take only cancels");
         assertThat(failure(oms, new OmsChange.SetTrading(12, TradingState.OPEN)))
@@ -251,13 +250,14 @@ class AssetsTest {
 
     private static TestOms group() {
         TestOms oms = new TestOms(1);
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         return oms;
     }
 
     private static TestOms upgraded() {
-        TestOms oms = new Exchange(1, 1, 1, List.of(old(BTC_USD), old(ETH_USD))).groupOf(1);
-        oms.apply(new OmsChange.SetRules(2));
+        TestOms oms = Exchange.underRules(1, 1, 1, 1, List.of(old(BTC_USD), old(ETH_USD)))
+                .groupOf(1);
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         return oms;
     }
 

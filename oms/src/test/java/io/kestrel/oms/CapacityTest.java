@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class CapacityTest {
     private static final long MIB = 1 << 20;
 
-    private final Exchange exchange = new Exchange(1, 1, 100_000).startRules2();
+    private final Exchange exchange = new Exchange(1, 1, 100_000);
     private final TestOms oms = exchange.groupOf(1);
 
     @Test

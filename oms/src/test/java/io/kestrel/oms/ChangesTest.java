@@ -24,7 +24,8 @@ class ChangesTest {
     private static final Instrument PAIR = new Instrument(1, "P", "0.01", "1", 1);
     private static final Identity KEY = new Identity(Scope.TRADE, "7", 1);
 
-    private final Exchange exchange = new Exchange(1, 1, 5_000, List.of(PAIR));
+    // Under the first rules, so that each test sees the opening.
+    private final Exchange exchange = Exchange.underRules(1, 1, 1, 5_000, List.of(PAIR));
     private final TestOms oms = exchange.groupOf(1);
     private long readId;
 
@@ -35,7 +36,7 @@ class ChangesTest {
         trade();
         assertThat(changes()).isEmpty();
 
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
 
         List<Change> opening = changes();
         assertThat(opening).allMatch(change -> change.afterTradeId() == 1 && change.timeMs() == oms.timeMs);
@@ -57,7 +58,7 @@ class ChangesTest {
 
     @Test
     void eachAppliedChangeIsWrittenOnceAndPlacedAmongTheTrades() {
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         changes();
         OmsChange deposit = new OmsChange.Transfer("a", List.of(new Movement(1, 0, 100), new Movement(2, 1, 9)));
         oms.apply(deposit);
@@ -84,7 +85,7 @@ class ChangesTest {
 
     @Test
     void aRestoreAndAForcedAdmissionOpenAgainInSlices() {
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         oms.apply(new OmsChange.Transfer(
                 "many",
                 IntStream.rangeClosed(1, 5_000)
@@ -120,7 +121,7 @@ class ChangesTest {
             assertThat(Change.CODEC.encode(change).capacity()).isLessThanOrEqualTo(Writer.MAX_MESSAGE_BYTES);
         }
 
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         Identity operator = new Identity(Scope.ADMIN, "😀".repeat(64), 1);
         List<Movement> movements = List.of(new Movement(1, 0, 1));
         assertThat(oms.command(operator, new OmsCall.Admin(operator, new OmsChange.Transfer(longest, movements))))

@@ -28,8 +28,27 @@ final class Exchange {
     private final Map<String, TestStream> matchingStreams = new TreeMap<>();
     private final Map<String, Long> delivered = new HashMap<>();
 
+    /** Under the newest rules. */
     Exchange(int omsGroups, int matchingGroups, int accounts) {
+        this(OmsMachine.RULES_VERSION, omsGroups, matchingGroups, accounts);
+    }
+
+    Exchange(int omsGroups, int matchingGroups, int accounts, List<Instrument> instruments) {
+        this(OmsMachine.RULES_VERSION, omsGroups, matchingGroups, accounts, instruments);
+    }
+
+    static Exchange underRules(int rules, int omsGroups, int matchingGroups, int accounts) {
+        return new Exchange(rules, omsGroups, matchingGroups, accounts);
+    }
+
+    static Exchange underRules(
+            int rules, int omsGroups, int matchingGroups, int accounts, List<Instrument> instruments) {
+        return new Exchange(rules, omsGroups, matchingGroups, accounts, instruments);
+    }
+
+    private Exchange(int rules, int omsGroups, int matchingGroups, int accounts) {
         this(
+                rules,
                 omsGroups,
                 matchingGroups,
                 accounts,
@@ -38,16 +57,18 @@ final class Exchange {
                         .toList());
     }
 
-    Exchange(int omsGroups, int matchingGroups, int accounts, List<Instrument> instruments) {
+    private Exchange(int rules, int omsGroups, int matchingGroups, int accounts, List<Instrument> instruments) {
         for (int group = 1; group <= matchingGroups; group++) {
             matchers.add(new MatchingMachine(group, TestOms.outboxes(matchingStreams)));
         }
         for (int group = 1; group <= omsGroups; group++) {
-            TestOms replica = new TestOms(group);
+            groups.add(new TestOms(group));
+        }
+        startRules(rules);
+        for (TestOms replica : groups) {
             replica.apply(new OmsChange.SetSupplyCap(Long.MAX_VALUE / omsGroups));
             replica.apply(new OmsChange.ListInstruments(instruments));
-            replica.apply(new OmsChange.AddAccounts(new AccountRange(group, accounts, omsGroups)));
-            groups.add(replica);
+            replica.apply(new OmsChange.AddAccounts(new AccountRange(replica.group, accounts, omsGroups)));
         }
     }
 
@@ -55,10 +76,17 @@ final class Exchange {
         return (instrument - 1) % matchers.size() + 1;
     }
 
-    Exchange startRules2() {
-        groups.forEach(oms -> oms.apply(new OmsChange.SetRules(2)));
-        matchers.forEach(matcher -> matcher.startRules(2, 0));
+    /** As a leader's entry does, unless this version or a later one is in force. */
+    Exchange startRules(int version) {
+        if (version > groups.get(0).machine.rules().started()) {
+            groups.forEach(oms -> oms.startRules(version));
+            matchers.forEach(matcher -> matcher.startRules(version, 0));
+        }
         return this;
+    }
+
+    Exchange startRules2() {
+        return startRules(2);
     }
 
     TestOms groupOf(int account) {

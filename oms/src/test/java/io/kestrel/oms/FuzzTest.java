@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.constraints.IntRange;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -41,9 +42,10 @@ class FuzzTest {
     private static final List<Capacity> TABLES = List.of(Capacity.values());
 
     @Property(tries = 30, seed = "2", shrinking = ShrinkingMode.OFF)
-    void damagedBatchesLoseNothing(@ForAll long seed, @ForAll boolean secondRules) {
+    void damagedBatchesLoseNothing(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = OmsMachine.RULES_VERSION) int rules) {
         SplittableRandom random = new SplittableRandom(seed);
-        Exchange exchange = fundedExchange(secondRules);
+        Exchange exchange = fundedExchange(rules);
         TestOms oms = exchange.groupOf(1);
         for (int round = 0; round < 300; round++) {
             Writer valid = new Writer();
@@ -70,9 +72,10 @@ class FuzzTest {
     }
 
     @Property(tries = 10, seed = "3", shrinking = ShrinkingMode.OFF)
-    void whateverIsVettedCanBeApplied(@ForAll long seed, @ForAll boolean secondRules) {
+    void whateverIsVettedCanBeApplied(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = OmsMachine.RULES_VERSION) int rules) {
         SplittableRandom random = new SplittableRandom(seed);
-        TestOms oms = fundedExchange(secondRules).groupOf(1);
+        TestOms oms = fundedExchange(rules).groupOf(1);
         oms.submit(batch -> Submission.login(batch, 1, 1, 1, 1, 0));
         int applied = 0;
         for (int round = 0; round < 3_000; round++) {
@@ -148,8 +151,8 @@ class FuzzTest {
         return EDGES[random.nextInt(random.nextBoolean() ? 4 : EDGES.length)];
     }
 
-    private static Exchange fundedExchange(boolean secondRules) {
-        Exchange exchange = new Exchange(1, 1, 2);
+    private static Exchange fundedExchange(int rules) {
+        Exchange exchange = Exchange.underRules(rules, 1, 1, 2);
         long half = Long.MAX_VALUE / 2;
         exchange.groupOf(1)
                 .apply(new OmsChange.Transfer(
@@ -159,7 +162,7 @@ class FuzzTest {
                                 new Movement(1, 1, half),
                                 new Movement(2, 0, half),
                                 new Movement(2, 1, half + 1))));
-        return secondRules ? exchange.startRules2() : exchange;
+        return exchange;
     }
 
     private static void assertFundsAddUp(TestOms oms) {

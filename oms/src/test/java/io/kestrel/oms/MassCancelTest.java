@@ -3,16 +3,19 @@ package io.kestrel.oms;
 import static io.kestrel.protocol.Submission.CANCEL_ON_DISCONNECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.TradingState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancels of all of an account's orders: by its own request, and when it is left without a session. */
 class MassCancelTest {
-    private final Exchange exchange = new Exchange(1, 2, 1).startRules2();
+    private final Exchange exchange = new Exchange(1, 2, 1);
     private final TestOms oms = exchange.groupOf(1);
     private final TradingDesk trader = new TradingDesk(oms, 1).deposit(0, 1_000_000);
 
@@ -37,14 +40,60 @@ class MassCancelTest {
         assertThat(trader.openOrders()).containsExactly(later);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, MatchingLink.MAX_CANCELLING_READ + 1})
+    void itWaitsForAGroupThatHasYetToGetAnEarlierCancel(int ordersElsewhere) {
+        trader.logIn(CANCEL_ON_DISCONNECT).send(ordersElsewhere, () -> trader.order(1, true, 1, 1));
+        trader.buy(2, 1, 1);
+        exchange.drain();
+        oms.reports();
+        trader.disconnect();
+        long request = trader.logIn(0).cancelAll(0);
+
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+        assertThat(trader.reports(Kind.ACCEPTED)).isEmpty();
+        exchange.drain();
+
+        assertThat(trader.reports(Kind.ACCEPTED)).map(report -> report.request).containsExactly(request);
+        assertThat(trader.openOrders()).isEmpty();
+    }
+
     @Test
-    void repeatingItSendsOneRequestEachTimeAndIsAnswered() {
+    void itDoesNotWaitForAGroupThatHasNoneOfTheAccountsOrders() {
+        trader.logIn(CANCEL_ON_DISCONNECT).buy(2, 1, 1);
+        trader.cancel(99);
+        trader.disconnect();
+        long request = trader.logIn(0).cancelAll(0);
+
+        exchange.match(oms, 2, Integer.MAX_VALUE);
+        exchange.deliver("receipts-2-1", oms, Integer.MAX_VALUE);
+        assertThat(trader.reports(Kind.ACCEPTED)).map(report -> report.request).contains(request);
+    }
+
+    @Test
+    void waitingCannotFillTheQueueOfAGroupThatIsAway() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
+        trader.logIn(0).buy(2, 1, 1);
+        for (int round = 0; round < 20; round++) {
+            trader.buy(1, 1, 1);
+            trader.cancelAll(0);
+            exchange.match(oms, 1, Integer.MAX_VALUE);
+            exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+        }
+
+        assertThat(oms.machine.awaitingReceipt(2)).isEqualTo(10);
+        assertThat(trader.refusals()).containsOnly(Outcome.OVERLOADED);
+    }
+
+    @Test
+    void repeatingItSendsOneRequestToEachBusyGroupAndIsAnswered() {
         trader.logIn(0);
         trader.send(6_000, () -> trader.order(1, true, 1, 1));
         trader.cancelAll(0);
         long sent = oms.venue().awaitingReceipt();
         trader.cancelAll(0);
-        assertThat(oms.venue().awaitingReceipt()).isEqualTo(sent + 1);
+        assertThat(oms.venue().awaitingReceipt()).isEqualTo(sent + 2);
         exchange.drain();
 
         assertThat(trader.reports(Kind.ACCEPTED)).hasSize(6_002);

@@ -138,12 +138,14 @@ final class OmsModel {
     private final Exchange exchange;
     private final List<Market> markets;
     private final int group;
+    private final int rules;
     private final Map<Integer, Account> accounts = new TreeMap<>();
     private final Map<Integer, Deque<Entry>> waiting = new HashMap<>();
     private final Map<Place, Entry> sequenced = new HashMap<>();
     private final List<Report> reports = new ArrayList<>();
 
-    OmsModel(Exchange exchange, int group, List<Market> markets) {
+    OmsModel(Exchange exchange, int group, List<Market> markets, int rules) {
+        this.rules = rules;
         this.markets = markets;
         this.exchange = exchange;
         this.group = group;
@@ -198,7 +200,7 @@ final class OmsModel {
         account.live = true;
         account.guardedThrough = (options & Submission.CANCEL_ON_DISCONNECT) != 0
                 ? Long.MAX_VALUE
-                : Math.min(account.guardedThrough, lastRequest(id));
+                : rules == 1 ? 0 : Math.min(account.guardedThrough, lastRequest(id));
         Report report = report(Kind.LOGGED_IN, id, 0);
         report.session = ++account.sessions;
         report.lastRequest = lastRequest(id);
@@ -221,7 +223,9 @@ final class OmsModel {
                             new Entry(Requests.of(id, 0, Action.CANCEL, order.instrument(), order.request())),
                             exchange.matchingGroupOf(order.instrument())));
         }
-        guarded.forEach(order -> account.cancelledThrough = Math.max(account.cancelledThrough, order.request()));
+        if (rules > 1) {
+            guarded.forEach(order -> account.cancelledThrough = Math.max(account.cancelledThrough, order.request()));
+        }
         account.live = false;
         account.guardedThrough = 0;
         return account.token;
@@ -256,9 +260,13 @@ final class OmsModel {
         account.entries.add(entry);
         if (entry.outcome != Outcome.ACCEPTED) {
             entry.open = 0;
-            answer(Kind.REFUSED, entry).timeMs = exchange.groupOf(request.account).timeMs;
+            answer(Kind.REFUSED, entry).timeMs = rules == 1 ? 0 : exchange.groupOf(request.account).timeMs;
         } else if (request.instrument == 0) {
+            List<Integer> awaited = rules < 3 ? List.of() : stillCancelling(request.account);
             cancelEverywhere(entry, account.cancelledThrough);
+            awaited.stream()
+                    .filter(matchingGroup -> !waitingFor(matchingGroup).contains(entry))
+                    .forEach(matchingGroup -> send(entry, matchingGroup));
             account.cancelledThrough = request.number;
             if (entry.unacknowledged == 0) {
                 send(entry, 1);
@@ -269,6 +277,18 @@ final class OmsModel {
                 targetOf(request).ifPresent(order -> order.changes.add(request));
             }
         }
+    }
+
+    private List<Integer> stillCancelling(int id) {
+        List<Integer> groups = openOrders(id).stream()
+                .filter(order -> order.request() <= account(id).cancelledThrough)
+                .map(order -> exchange.matchingGroupOf(order.instrument()))
+                .toList();
+        return waiting.keySet().stream()
+                .filter(matchingGroup ->
+                        groups.contains(matchingGroup) || groups.size() > MatchingLink.MAX_CANCELLING_READ)
+                .filter(matchingGroup -> !waitingFor(matchingGroup).isEmpty())
+                .toList();
     }
 
     /** The order that a request names, unless that is sure to have closed by the time it arrives. */
@@ -285,7 +305,8 @@ final class OmsModel {
         Request request = entry.request;
         List<TradingState> applying = List.of(
                 states.getOrDefault(0, TradingState.OPEN), states.getOrDefault(request.instrument, TradingState.OPEN));
-        if (request.instrument < (request.action == Action.CANCEL_ALL ? 0 : 1) || request.instrument > markets.size()) {
+        if (request.instrument < (request.action == Action.CANCEL_ALL && rules > 1 ? 0 : 1)
+                || request.instrument > markets.size()) {
             return Outcome.UNKNOWN_INSTRUMENT;
         } else if (request.hasPrice() && request.price < 1) {
             return Outcome.INVALID_PRICE;
@@ -309,7 +330,7 @@ final class OmsModel {
         } else if (account.stopped) {
             return Outcome.ACCOUNT_STOPPED;
         }
-        if (target.filter(order -> !order.request.buy && order.lastVersion().price != request.price)
+        if (target.filter(order -> order.request.buy ? rules >= 3 : order.lastVersion().price != request.price)
                         .isPresent()
                 && BigInteger.valueOf(request.price)
                                 .multiply(BigInteger.valueOf(request.quantity))
@@ -332,12 +353,16 @@ final class OmsModel {
 
     private void send(Entry entry, int matchingGroup) {
         entry.unacknowledged++;
-        waiting.computeIfAbsent(matchingGroup, unused -> new ArrayDeque<>()).add(entry);
+        waitingFor(matchingGroup).add(entry);
+    }
+
+    private Deque<Entry> waitingFor(int matchingGroup) {
+        return waiting.computeIfAbsent(matchingGroup, unused -> new ArrayDeque<>());
     }
 
     void onReceipt(int matchingGroup, Receipt receipt) {
         for (int at = 0; receipt.omsGroup() == group && at < receipt.count(); at++) {
-            Entry entry = requireNonNull(waiting.get(matchingGroup)).remove();
+            Entry entry = waitingFor(matchingGroup).remove();
             sequenced.put(new Place(matchingGroup, receipt.firstSequence() + at), entry);
             if (--entry.unacknowledged == 0 && entry.request.number != 0) {
                 entry.group = matchingGroup;
@@ -352,15 +377,16 @@ final class OmsModel {
             TradeId tradeId = new TradeId(1, matchingGroup, id);
             if (owns(result.account)) {
                 fill(entry(result.account, result.request), result, tradeId, false);
-                List<Number> taker = List.of(result.account, result.request);
-                List<Number> maker = List.of(result.makerAccount, result.makerRequest);
+                // Under the first rules a trade names neither its orders nor its taker.
+                List<Number> taker = List.of(result.account, rules == 1 ? 0 : result.request);
+                List<Number> maker = List.of(result.makerAccount, rules == 1 ? 0 : result.makerRequest);
                 trades.add(List.of(
                                 tradeId,
                                 result.timeMs,
                                 result.instrument,
                                 result.takerBuys ? taker : maker,
                                 result.takerBuys ? maker : taker,
-                                result.takerBuys,
+                                result.takerBuys && rules > 1,
                                 result.price,
                                 result.quantity)
                         .toString());

@@ -49,24 +49,50 @@ class OmsModelTest {
     private static final List<Market> MARKETS =
             List.of(new Market(1, 0, 10, 1), new Market(2, 0, 10, 5), new Market(2, 1, 20, 2), new Market(0, 2, 3, 3));
 
+    /** The first rules had no units, and an instrument was its own base. */
+    private static final List<Market> PLAIN_MARKETS = IntStream.rangeClosed(1, Exchange.INSTRUMENTS)
+            .mapToObj(id -> new Market(id, 0, 1, 1))
+            .toList();
+
     @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
     void agreesWithThePlainModel(
             @ForAll long seed,
             @ForAll @IntRange(min = 1, max = 3) int omsGroups,
             @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
             @ForAll boolean hugePrices) {
-        Run run = new Run(new SplittableRandom(seed), omsGroups, matchingGroups, hugePrices ? 1L << 45 : 1);
+        Run run = run(OmsMachine.RULES_VERSION, seed, omsGroups, matchingGroups, hugePrices);
+
+        assertThat(run.kinds).contains(Report.Kind.AMENDED);
+        Statistics.collect(run.models.stream().anyMatch(model -> model.amendedAfterFills > 0));
+        Statistics.coverage(cases -> cases.check(true).percentage(percent -> percent > 50));
+    }
+
+    /** They replay old logs, and the second stay in force during an upgrade. */
+    @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
+    void soDoTheEarlierRules(
+            @ForAll @IntRange(min = 1, max = OmsMachine.RULES_VERSION - 1) int rules,
+            @ForAll long seed,
+            @ForAll @IntRange(min = 1, max = 3) int omsGroups,
+            @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
+            @ForAll boolean hugePrices) {
+        Run run = run(rules, seed, omsGroups, matchingGroups, hugePrices);
+
+        assertThat(run.kinds.contains(Report.Kind.AMENDED)).isEqualTo(rules > 1);
+        Statistics.collect(rules);
+        Statistics.coverage(cases -> IntStream.range(1, OmsMachine.RULES_VERSION)
+                .forEach(version -> cases.check(version).count(count -> count >= 5)));
+    }
+
+    private static Run run(int rules, long seed, int omsGroups, int matchingGroups, boolean hugePrices) {
+        Run run = new Run(rules, new SplittableRandom(seed), omsGroups, matchingGroups, hugePrices ? 1L << 45 : 1);
         for (int step = 0; step < STEPS; step++) {
             run.step();
         }
         run.finish();
 
         assertThat(run.restores).isPositive();
-        assertThat(run.kinds)
-                .containsAll(EnumSet.range(Report.Kind.ACCEPTED, Report.Kind.LOGGED_IN))
-                .contains(Report.Kind.AMENDED);
-        Statistics.collect(run.models.stream().anyMatch(model -> model.amendedAfterFills > 0));
-        Statistics.coverage(cases -> cases.check(true).percentage(percent -> percent > 50));
+        assertThat(run.kinds).containsAll(EnumSet.range(Report.Kind.ACCEPTED, Report.Kind.LOGGED_IN));
+        return run;
     }
 
     private static final class Run {
@@ -77,26 +103,39 @@ class OmsModelTest {
         private final int matchingGroups;
         private final long tick;
         private final List<OmsModel> models = new ArrayList<>();
+        private final int rules;
+        private final int assets;
         private int transfers;
 
-        Run(SplittableRandom random, int omsGroups, int matchingGroups, long tick) {
+        Run(int rules, SplittableRandom random, int omsGroups, int matchingGroups, long tick) {
+            this.rules = rules;
             this.random = random;
             this.matchingGroups = matchingGroups;
             this.tick = tick;
-            exchange = new Exchange(omsGroups, matchingGroups, ACCOUNTS, List.of()).startRules2();
+            if (rules == 1) {
+                assets = PLAIN_MARKETS.size() + 1;
+                exchange = Exchange.underRules(rules, omsGroups, matchingGroups, ACCOUNTS);
+            } else {
+                assets = ASSETS.size();
+                exchange = Exchange.underRules(rules, omsGroups, matchingGroups, ACCOUNTS, List.of());
+                exchange.groups.forEach(this::listMarkets);
+            }
             for (TestOms oms : exchange.groups) {
-                ASSETS.forEach(asset -> oms.apply(new OmsChange.AddAsset(asset, false)));
-                oms.apply(new OmsChange.ListInstruments(IntStream.rangeClosed(1, MARKETS.size())
-                        .mapToObj(this::instrument)
-                        .toList()));
-                models.add(new OmsModel(exchange, oms.group, MARKETS));
+                models.add(new OmsModel(exchange, oms.group, rules == 1 ? PLAIN_MARKETS : MARKETS, rules));
             }
             for (int account = 1; account <= ACCOUNTS; account++) {
                 login(account);
-                for (int asset = 0; asset < ASSETS.size(); asset++) {
+                for (int asset = 0; asset < assets; asset++) {
                     move(account, asset, 6_000 * tick);
                 }
             }
+        }
+
+        private void listMarkets(TestOms oms) {
+            ASSETS.forEach(asset -> oms.apply(new OmsChange.AddAsset(asset, false)));
+            oms.apply(new OmsChange.ListInstruments(IntStream.rangeClosed(1, MARKETS.size())
+                    .mapToObj(this::instrument)
+                    .toList()));
         }
 
         private Instrument instrument(int id) {
@@ -143,7 +182,7 @@ class OmsModelTest {
                         login(account);
                     }
                 }
-                case 2 -> move(account, random.nextInt(ASSETS.size()), random.nextLong(-50, 50));
+                case 2 -> move(account, random.nextInt(assets), random.nextLong(-50, 50));
                 case 3 -> {
                     int instrument = random.nextInt(Exchange.INSTRUMENTS + 1);
                     TradingState state = random.nextInt(3) == 0 ? any(TradingState.values()) : TradingState.OPEN;
@@ -190,6 +229,9 @@ class OmsModelTest {
         private Request newRequest(OmsModel model, int account, long number) {
             Action action =
                     random.nextInt(3) == 0 ? any(Action.values()) : random.nextInt(3) == 0 ? Action.AMEND : Action.NEW;
+            if (action == Action.AMEND && rules == 1) {
+                action = Action.REPLACE;
+            }
             Request request = Requests.of(
                     account,
                     number,

@@ -44,10 +44,10 @@ class OrderFlowTest {
         assertThat(oms.reports())
                 .map(Report::toString)
                 .containsExactly(
-                        "accepted account=2 number=1 request=1 group=1 sequence=1",
-                        "accepted account=1 number=1 request=1 group=1 sequence=2",
-                        "fill account=1 number=2 request=1 instrument=1 buy order_price=12 quantity=3 filled=3 open=2 price=10 taker",
-                        "fill account=2 number=2 request=1 instrument=1 sell order_price=10 quantity=3 filled=3 open=0 price=10 maker");
+                        "accepted account=2 number=1 request=1 group=1 sequence=1 time_ms=999993",
+                        "accepted account=1 number=1 request=1 group=1 sequence=2 time_ms=999993",
+                        "fill account=1 number=2 request=1 instrument=1 buy order_price=12 quantity=3 filled=3 open=2 price=10 taker time_ms=999993 trade_id=1-1-1",
+                        "fill account=2 number=2 request=1 instrument=1 sell order_price=10 quantity=3 filled=3 open=0 price=10 maker time_ms=999993 trade_id=1-1-1");
         assertThat(oms.balances(OmsCall.GetBalances.all()))
                 .containsExactly(
                         new Balance(1, 0, CASH - 30 - 24, 24),
@@ -96,7 +96,7 @@ class OrderFlowTest {
 
         assertThat(oms.reports())
                 .map(Report::toString)
-                .containsExactly("refused account=1 number=1 request=3 outcome=rate_limited");
+                .containsExactly("refused account=1 number=1 request=3 outcome=rate_limited time_ms=1000000");
     }
 
     @Test
@@ -110,7 +110,7 @@ class OrderFlowTest {
 
         assertThat(oms.reports())
                 .map(Report::toString)
-                .containsExactly("refused account=1 number=1 request=2 outcome=too_many_orders");
+                .containsExactly("refused account=1 number=1 request=2 outcome=too_many_orders time_ms=1000000");
     }
 
     @Test
@@ -141,7 +141,7 @@ class OrderFlowTest {
                 .singleElement()
                 .asString()
                 .startsWith("cancelled")
-                .endsWith("cause=0");
+                .contains(" cause=0 ");
         assertThat(oms.openOrders(1, 0).stream()
                         .mapToLong(OmsReply.Order::request)
                         .toArray())

@@ -31,7 +31,8 @@ class RecordsTest {
     private static final OmsReply DONE = new OmsReply.Done(false);
     private static final OmsReply REPEATED = new OmsReply.Done(true);
 
-    private final TestOms oms = new Exchange(1, 1, 1).groupOf(1);
+    // Each test upgrades it, some after a transfer.
+    private final TestOms oms = Exchange.underRules(1, 1, 1, 1).groupOf(1);
 
     @Test
     void transfersGoOnWhenTheTableIsFullAndNoneIsAppliedTwice() {
@@ -153,7 +154,7 @@ class RecordsTest {
     }
 
     private void upgrade() {
-        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
         oms.apply(new OmsChange.SetCapacity(Capacity.RECORD_BYTES, ROOM_BYTES, false));
     }
 

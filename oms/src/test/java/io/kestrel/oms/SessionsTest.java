@@ -83,7 +83,6 @@ class SessionsTest {
 
     @Test
     void whenNotesFillTheirCapacityNewcomersAndTheLargestAreRefusedFirst() {
-        oms.apply(new OmsChange.SetRules(2));
         oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 100_000, false));
         for (int account = 1; account <= 3; account++) {
             int its = account;
@@ -143,13 +142,16 @@ class SessionsTest {
 
         tickFor(250);
         exchange.drain();
+        long matchedMs = oms.timeMs - Exchange.CLOCK_LAG_MS;
 
         assertThat(oms.reports())
                 .map(Report::toString)
                 .containsExactly(
                         "session_ended account=1 outcome=gateway_lost",
-                        "cancelled account=1 number=3 request=1 instrument=1 buy order_price=10 quantity=1 filled=0 open=0 cause=0",
-                        "cancelled account=1 number=4 request=2 instrument=2 buy order_price=10 quantity=1 filled=0 open=0 cause=0");
+                        "cancelled account=1 number=3 request=1 instrument=1 buy order_price=10 quantity=1 filled=0 open=0 cause=0 time_ms="
+                                + matchedMs,
+                        "cancelled account=1 number=4 request=2 instrument=2 buy order_price=10 quantity=1 filled=0 open=0 cause=0 time_ms="
+                                + matchedMs);
         assertThat(oms.machine.needsTicks()).isFalse();
         assertThat(login(ANN + 2, 0).lastRequest).isEqualTo(2);
     }

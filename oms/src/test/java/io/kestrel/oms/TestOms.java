@@ -102,6 +102,14 @@ final class TestOms {
         return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))).orElse(null);
     }
 
+    void startRules(int version) {
+        long now = timeMs;
+        input(to -> {
+            to.startRules(version, now);
+            return true;
+        });
+    }
+
     OmsReply change(OmsChange change) {
         return command(ADMIN, new OmsCall.Admin(ADMIN, change));
     }

@@ -57,7 +57,16 @@ public final class Venue {
         }
         OmsClient holder = holderOf(transfer.movements().get(0).account());
         var claim = new OmsChange.Transfer(transfer.key(), List.of(), transfer.issuedMs());
-        groups.stream().filter(group -> !group.equals(holder)).forEach(group -> group.change(claim));
+        for (int i = 0; i < groups.size(); i++) {
+            try {
+                if (!groups.get(i).equals(holder)) {
+                    groups.get(i).change(claim);
+                }
+            } catch (KestrelException e) {
+                throw new KestrelException("oms-" + (i + 1) + " did not reserve the key: " + e.getMessage()
+                        + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did");
+            }
+        }
         return holder.change(transfer);
     }
 
