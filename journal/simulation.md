@@ -66,6 +66,13 @@ it merged the fences of a stream that has two receivers, allowed a leader no tic
 a stream that nobody had begun to read for drained, and (2 seeds in 20,000) counted the members while a removal was still
 on its way.
 
+Seed 7302968 was a fifth. A leader seemed to publish 314 ms after it last heard a follower, where 305 are allowed. It had
+read that answer partway through a turn of 45 ms on a slow processor, but the world sees all of a turn at its start. The
+check excuses a process that has just been slow, and counted from the end of the fault, 37 ms before the end of that turn.
+It now counts from the turn's end. The leader was right, and stepped down in the turn that was blamed. The first guess,
+that a stall had excused it from hearing a majority, was wrong: that excuse had long run out. Stamping each frame with the
+process's own clock was the other option, but the replica reads that clock a few slow steps later still.
+
 ## The long run
 
 The run of 100,000 seeds was restarted on newer code after its first failure, so it spans two commits. Neither has the last fix above.

@@ -2,9 +2,16 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.platform.DutyCycle;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeMessage.Refusal;
+import io.kestrel.protocol.Tag;
+import io.kestrel.replication.PeerMessage;
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +88,40 @@ class FencingTest {
 
         assertThat(scenario.sentBy(leader))
                 .doesNotHaveAnyElementsOfTypes(NodeMessage.Append.class, NodeMessage.Fence.class);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aLeaderCountsSilenceFromWhenItReadTheLastAnswerEvenIfThatWasLateInASlowTurn() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        long timeoutNs = Shape.of(3).tuning().electionTimeoutMs() * World.MILLIS;
+        scenario.cut(leader, "bus-1");
+        scenario.trade(300);
+
+        AtomicLong cutAtNs = new AtomicLong();
+        scenario.world.trace().onReceive((link, frame) -> {
+            if (cutAtNs.get() == 0
+                    && link.local().equals(leader.host())
+                    && scenario.group("matching-1").hosts().contains(link.remote())
+                    && frame.getByte(0)
+                            == PeerMessage.Ack.class.getAnnotation(Tag.class).value()) {
+                cutAtNs.set(scenario.world.nowNs());
+                leader.host().spend(2 * timeoutNs);
+                scenario.isolateFromPeers(leader);
+                scenario.peersOf(leader).forEach(peer -> peer.host().pause());
+            }
+        });
+        scenario.exchange.await("the leader is cut off", () -> cutAtNs.get() > 0);
+        scenario.world.runFor(7 * timeoutNs / 2);
+        scenario.forgetHistory();
+        scenario.world
+                .network()
+                .mend(List.of(leader.host()), scenario.group("bus-1").hosts());
+        scenario.world.runFor(3 * timeoutNs / 2 + 2 * DutyCycle.TICK_NS);
+
+        assertThat(scenario.sentBy(leader)).hasAtLeastOneElementOfType(NodeMessage.Append.class);
+        assertThat(leader.hasRole("leader")).isFalse();
         scenario.healAndAudit();
     }
 

@@ -65,9 +65,10 @@ public final class Host {
         return process != null && process.isPaused();
     }
 
-    /** How long the process has been running without a freeze, and at full speed. */
+    /** How long the process has been running without a freeze, and at full speed. A slow turn can outlast its cause. */
     public long awakeForNs() {
-        return stepNs > 0 ? 0 : world.nowNs() - awakeSinceNs;
+        long sinceNs = process == null ? awakeSinceNs : Math.max(awakeSinceNs, process.slowUntilNs());
+        return stepNs > 0 ? 0 : Math.max(0, world.nowNs() - sinceNs);
     }
 
     /** Runs after each stop, whatever its cause. */
@@ -140,6 +141,11 @@ public final class Host {
         note(ns > 0 ? "has a slow processor" : "has a quick processor again");
         stepNs = ns;
         awakeSinceNs = world.nowNs();
+    }
+
+    /** Makes the turn that is under way take this much longer. */
+    public void spend(long ns) {
+        requireNonNull(process).spend(ns);
     }
 
     public void jumpWallClock(long millis) {

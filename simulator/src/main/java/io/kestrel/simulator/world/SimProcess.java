@@ -51,8 +51,10 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public long nanoTime() {
-        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + (inTurn ? host.stepNs() : 0);
-        return host.nanoTime() + busyUntilNs - world.nowNs();
+        if (inTurn && host.stepNs() > 0) {
+            spend(host.stepNs());
+        }
+        return host.nanoTime() + Math.max(0, busyUntilNs - world.nowNs());
     }
 
     @Override
@@ -106,6 +108,15 @@ final class SimProcess implements Platform, Network {
 
     Set<SimLink> links() {
         return links;
+    }
+
+    void spend(long ns) {
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + ns;
+    }
+
+    /** When its last slow turn ends. The world sees all of a turn at its start. */
+    long slowUntilNs() {
+        return busyUntilNs;
     }
 
     boolean isAlive() {
