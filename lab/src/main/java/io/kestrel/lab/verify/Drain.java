@@ -2,7 +2,6 @@ package io.kestrel.lab.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.protocol.NodeStatus;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds where each published stream will end once every request that order management has taken so far has had its
- * effect. It follows those requests from group to group. A replica that has applied some input holds the output of it,
- * so any replica's word will do, even a deposed leader's.
+ * effect. It follows those requests from group to group. A replica that has finished with some input holds the output
+ * of it, so any such replica's word will do, even a deposed leader's.
  */
 public final class Drain {
     private final Cluster cluster;
@@ -31,18 +31,31 @@ public final class Drain {
     private String waitingFor = "";
 
     public Drain(Cluster cluster, Duration timeout) {
+        this(
+                cluster,
+                oms -> cluster.venue()
+                        .groups()
+                        .get(oms - 1)
+                        .within(timeout)
+                        .venue()
+                        .lastReportId());
+    }
+
+    Drain(Cluster cluster, IntToLongFunction lastReportId) {
         this.cluster = cluster;
         omsGroups = cluster.config().groups("oms");
         matchingGroups = cluster.config().groups("matching");
         for (int oms = 1; oms <= omsGroups; oms++) {
-            OmsClient client = cluster.venue().groups().get(oms - 1);
-            ends.put(Streams.reports(oms), client.within(timeout).venue().lastReportId());
+            ends.put(Streams.reports(oms), lastReportId.applyAsLong(oms));
         }
     }
 
     /** Asks the nodes once more. Returns whether the ends are known, and the bus holds everything up to them. */
     public boolean poll() throws IOException {
-        ClusterStatus status = cluster.status();
+        return isDrained(cluster.status());
+    }
+
+    boolean isDrained(ClusterStatus status) {
         return IntStream.rangeClosed(1, omsGroups)
                         .allMatch(oms -> learn(status, "oms-" + oms, List.of(Streams.reports(oms)), ordersFrom(oms)))
                 && IntStream.rangeClosed(1, matchingGroups)
@@ -80,12 +93,14 @@ public final class Drain {
                 .filter(Objects::nonNull)
                 .toList();
         for (NodeStatus replica : replicas) {
-            if (inputs.stream().allMatch(stream -> reached(replica, stream) >= end(stream))) {
+            // An entry such as a long sweep moves its input's tail at once, and then gives its output in slices.
+            boolean isMidEntry = replica.digest() == NodeStatus.NO_DIGEST;
+            if (!isMidEntry && inputs.stream().allMatch(stream -> reached(replica, stream) >= end(stream))) {
                 outputs.forEach(stream -> ends.put(stream, reached(replica, stream)));
                 return true;
             }
         }
-        waitingFor = group + " to reach "
+        waitingFor = group + " to finish with "
                 + inputs.stream()
                         .map(stream -> "ID " + end(stream) + " of " + stream + " (now "
                                 + replicas.stream()
