@@ -113,10 +113,15 @@ public final class Kestrel {
             System.exit(ExitCode.USAGE);
         }
         Optional<StatusCommand> status = StatusCommand.ofUsualForm(args);
-        System.exit(
-                status.isPresent()
-                        ? runPlainly(status.get())
-                        : commandLine(args).execute(args));
+        int exit = status.isPresent()
+                ? runPlainly(status.get())
+                : commandLine(args).execute(args);
+        // System.out only notes a failed write. That lets work on a cluster finish, but it must not pass for success.
+        if (System.out.checkError()) {
+            System.err.println("kestrel: standard output could not be written; the command ran all the same");
+            exit = exit == ExitCode.OK ? ExitCode.SOFTWARE : exit;
+        }
+        System.exit(exit);
     }
 
     private static int runPlainly(Callable<Integer> command) {

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Jvm;
 import io.kestrel.operations.Layout;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,9 +11,12 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the command does before any node runs. */
 class UsageTest {
@@ -79,6 +83,19 @@ class UsageTest {
 
             Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
             local.run("key trade 1").failedWith(2, "is open to other users");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"key trade 1", "key --help"})
+    void outputThatCannotBeWrittenIsAFailure(String command) throws IOException {
+        try (TestCluster local = new TestCluster(dir)) {
+            Cluster.create(dir, new Layout().port(local.port())).close();
+            List<String> line = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
+            line.addAll(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), List.of(command.split(" ", -1))));
+            line.addAll(List.of("--dir", dir.toString()));
+
+            Run.of(line).failedWith(1, "standard output could not be written");
         }
     }
 
