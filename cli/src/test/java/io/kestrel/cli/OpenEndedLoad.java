@@ -1,0 +1,92 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.lab.check.CheckedRecord;
+import io.kestrel.lab.load.Load;
+import io.kestrel.lab.load.Progress;
+import io.kestrel.lab.load.Share;
+import io.kestrel.lab.tape.Funding;
+import io.kestrel.lab.tape.Generator;
+import io.kestrel.lab.tape.Tape;
+import io.kestrel.lab.tape.Workload;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** Accounts 1 to 16 send requests of every kind in the background, until a test has seen enough and checks them all. */
+final class OpenEndedLoad implements Load.Observer, AutoCloseable {
+    private static final long FIRST_GAP_US = 25;
+    private static final long LATER_GAP_US = 1_000;
+    private static final int LATER_REQUESTS = 1_200_000;
+
+    private final Tape tape = new Tape();
+    private final CompletableFuture<Load.Played> played = new CompletableFuture<>();
+    private volatile long answered;
+    private volatile boolean finishing;
+    private volatile boolean closed;
+
+    /** Returns once the first requests, which come quickly, are answered. A thousand a second follow. */
+    OpenEndedLoad(TestCluster local, int firstRequests) throws IOException {
+        Tape rows = Generator.generate(
+                new Workload(Workload.Mix.QUOTING, firstRequests + LATER_REQUESTS, 1, 0, 4, 16, false, 1));
+        Request request = new Request();
+        long dueUs = 0;
+        for (int row = 0; row < rows.rows(); row++) {
+            tape.add(dueUs, rows.get(row, request));
+            dueUs += row < firstRequests ? FIRST_GAP_US : LATER_GAP_US;
+        }
+        new Thread(() -> play(local), "load").start();
+        awaitMoreAnswers(firstRequests);
+    }
+
+    void awaitMoreAnswers(int count) throws IOException {
+        long wanted = answered + count;
+        Await.until(TestCluster.PATIENCE.multipliedBy(3), () -> answered >= wanted || played.isDone());
+        assertThat(played).isNotDone();
+        assertThat(answered).isGreaterThanOrEqualTo(wanted);
+    }
+
+    /** Checks every answer, result, trade and balance against the reference matcher. */
+    void finishAndCheck() {
+        finishing = true;
+        CheckedRecord.check(tape, played.join().record(), Funding.AMPLE, Set.of());
+    }
+
+    @Override
+    public void onStarted(long startNs, List<ProcessHandle> players) {}
+
+    @Override
+    public void onProgress(Progress progress) {
+        if (closed) {
+            throw new CancellationException();
+        }
+        answered = progress.answered();
+    }
+
+    @Override
+    public boolean hasSeenEnough() {
+        return finishing;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        played.handle((result, failure) -> true).join();
+    }
+
+    private void play(TestCluster local) {
+        try (Cluster cluster = local.open()) {
+            played.complete(Load.play(
+                    cluster, tape, new Load.Options(Funding.AMPLE, true, false, Share.WHOLE, 1, Duration.ZERO), this));
+        } catch (IOException | RuntimeException | Error e) {
+            played.completeExceptionally(e);
+        }
+    }
+}
