@@ -26,6 +26,7 @@ import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Repairer;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -111,7 +112,9 @@ public final class Node {
                 parts.host().isPaused() ? NodeStatus.NO_DIGEST : parts.host().digest(),
                 routes.outputs(),
                 parts.host().inputs());
-        return parts.host().machine() instanceof OmsMachine oms ? status.withAlarms(oms.alarms()) : status;
+        List<String> own = parts.host().machine() instanceof OmsMachine oms ? oms.alarms() : List.of();
+        return status.withAlarms(
+                Stream.concat(own.stream(), routes.alarms().stream()).toList());
     }
 
     public void measure(Readings readings) {

@@ -31,6 +31,7 @@ final class NodeMetrics {
         out.add(Metric.PRESSURE, pressures.overall().ordinal());
         out.add(Metric.STREAM_BUDGET_BYTES, parts.config().tuning().streamBudgetBytes());
         out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
+        out.add(Metric.ALARM, "topic_broken", !routes.alarms().isEmpty());
         out.add(Metric.QUEUE_ITEMS, "proposals", parts.proposer().waiting());
         parts.replica().measure(out);
         parts.proposer().stopwatch().measure(out);

@@ -10,6 +10,7 @@ import io.kestrel.stream.Trimmer;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where one of a node's streams goes, and when it may be trimmed. */
@@ -79,6 +80,10 @@ final class Route {
 
     Pressure receiverPressure() {
         return publishers.stream().map(Publisher::pressure).reduce(Pressure.NONE, Pressure::worse);
+    }
+
+    Stream<String> alarms() {
+        return publishers.stream().flatMap(publisher -> publisher.alarms().stream());
     }
 
     NodeStatus.Output status() {

@@ -158,6 +158,10 @@ final class Routes {
         return routes.values().stream().map(Route::status).toList();
     }
 
+    List<String> alarms() {
+        return routes.values().stream().flatMap(Route::alarms).toList();
+    }
+
     /** The streams whose other end has no leader that this node hears. */
     List<String> outOfSight() {
         return Stream.concat(

@@ -104,6 +104,10 @@ public final class Publisher {
         return receiver.notes();
     }
 
+    public List<String> alarms() {
+        return receiver.alarms();
+    }
+
     public List<BusCall.Cursor> consumers() {
         return receiver.consumers();
     }

@@ -43,6 +43,11 @@ public interface Receiver {
         return List.of();
     }
 
+    /** What is wrong with the receiver's copy before its tail. Publishing goes on, since stopping would not mend it. */
+    default List<String> alarms() {
+        return List.of();
+    }
+
     /** The publisher's side of one fence. */
     interface Session {
         /** The receiver durably holds the stream through {@code tail}. The first call answers the fence. Each
