@@ -23,6 +23,18 @@ each matching group would allow more with many groups, at the cost of a counter 
 Rows are costed at their worst, which a client can choose: an order alone on its page, and far from its neighbours' prices.
 That is five to ten times the usual. An operator who trusts the traders can say so.
 
+## What is mapped
+
+We assumed that an array maps at most twice what it holds. In fact each mapped 64 MiB once it passed 256 KiB, to get huge pages and
+never be copied, and a limit on data counts that. Under 1,200 MiB, matching stood at 1,020 MiB with its orders full and died
+of 17,000 watches; order management died of deposits within its capacities.
+
+Budgeting 64 MiB for each of dozens of arrays would leave a small node nothing. So under such a limit arrays grow by a quarter at most, and
+without one nothing changes. With every table full, the same nodes now peak at 630 MiB.
+
+Watches were also a table without a capacity, since each made a book. Matching does not know what is listed, and a cap would let
+one key deny market data to all. So a watch makes no book: it sets one bit, 125 KB for all instruments, which the first order finds.
+
 ## Dividing the memory
 
 Fixed proportions came first (b3df1e5). By arithmetic, they left a host of 8 GiB room for 300,000 holdings while most of its memory

@@ -46,6 +46,45 @@ requests lead to nothing is read more slowly. Offered 400,000 invalid or repeate
 283,605 reports without this and 25,072 with it. The guess was 15,000: the answers come back later than the rounds are
 confirmed, so a few rounds pass before each pause, and a pause is cut off at 2 s so that a mended program is soon served.
 
+## Refusals on full disks
+
+The gateway at first spared refusals that were the venue's fault, so as not to delay an honest trader's cancels. With disks
+low, one unfunded key's `overloaded` refusals then filled 200 MiB in 34 s. All refusals now count, and the same flood wrote 30,000
+reports in 12 s. That alone only slows the filling, so there is a bound behind it:
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| The gateway refuses by itself | A refusal uses up a number, which must be in the log |
+| Trim reports harder | Takes the bystanders' reports, and the log still grows |
+| Stop below some free space | The leader sees only its own disk, and a follower's may be the fuller |
+| **Count the bytes let in since the group's disks became full** | After 16 MiB nobody is answered. A new leader counts anew |
+
+Transfers are refused in the state machine, not before the log. An earlier copy may be on its way, and only a refusal that uses
+up the key makes sure that it is not paid after its sender was told no.
+
+## The reports' retention
+
+A funded account's orders are no waste, but each writes about 64 bytes of reports. By arithmetic, the drill's greedy account
+would push out 1 GiB in under a minute.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Keep reports for each account | A second store, where now one stream serves replicas, repair and gateways |
+| Keep them for a least time | The flood then fills the disk, and the venue goes cancel-only |
+| Refuse in order management | Work for every order, and funded tapes would be refused |
+| **Pace the account at its gateway, once a round** | One account's steady rate is 14,000 a second, unless the retention is raised |
+
+It counts requests, not reports, so that nobody's trading can slow the maker whom it hits. A loop remembers only its own
+traders, but request numbers are the same everywhere, so a logon shows what was sent elsewhere. When it was sent is unknown,
+so a mover can reach twice the rate, and an old account that meets a new loop starts with a sixteenth of its burst.
+
+## Pages
+
+A page of balances sorted all of the account's holdings, and with 400,000 of them deposed five leaders a second. A sorted index
+would cost settlement, so a large account is instead searched by asset, 4,096 to a page; the same queries now depose nobody.
+Such a page can be empty, which a WebSocket client could not go on from, so the gateway asks again for it. Pages of accounts,
+instruments and assets have no cursor but their last item, so they skip gaps by a bit set that is rebuilt from a snapshot.
+
 ## Tokens
 
 Order management took a login with the live token for a gateway's repeat after a failover. A second connection with that
@@ -66,8 +105,10 @@ Streams are never removed, so a share of them is for good, and the owner is part
 behind counts against nobody, which is what lets a filled bus be used again with no command. Only its fences are cleared,
 and only those with no message behind them.
 
-A consumer can still hold the trim until the venue goes cancel-only. Dropping its messages would break the promise that
-makes a named consumer worth having, so that stays an operator's decision.
+A registered consumer can hold the trim until the venue goes cancel-only, so only an operator registers one. Refusing a `read`
+key's `Register` would break every program that opens its consumer with it. Letting it through while the name is registered would
+let a stream of them undo a retirement that is already in the log. So it enters the log as a commit of ID 0, which finds the cursor or
+fails, and means the same to older replicas.
 
 ## Sockets without a key
 
@@ -79,6 +120,10 @@ server has no way to do that, and a higher cap would only move the number, so th
 Keys are derived, so the cluster does not know which exist. Barring the subject for good would leave the account with no
 next key, and requiring `--serial` would break the documented command. `revoke` instead takes the serials that were printed
 beside this secret or last logged on, names them, and fails if that revokes nothing new.
+
+Order management once took revocations that the replicas' own lists refuse, of the name "risk desk" or beyond 8,192, and `setup`
+failed for good as it copied them. It now has their limits, with a share for each subject. `setup` passes over impossible names,
+warns of a full list, and sends 256 at once: one at a time, 8,192 had not ended after four minutes, and now 4,096 take 5 s.
 
 ## Reports before `connect` returns
 
