@@ -17,25 +17,38 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Today's code takes over the venue, the ledger and the backup that {@link StoredClusterWriter} made with a release. */
 class UpgradeTest {
-    /** ETH-USD. Its scale disagrees with the first listing's, so the upgrade cancels its orders. */
-    private static final String MISSCALED = "2";
-
     private static final int LTC = 4;
+
+    /**
+     * A fixture, and where its release differs from the others.
+     *
+     * @param retired instruments whose scale disagrees with the first listing's, so that the upgrade cancels their orders
+     * @param fixOrderId of account 9's second request
+     * @param undone what a restore says of the withdrawal that followed the backup
+     */
+    record Release(String fixture, Set<String> retired, String fixOrderId, String undone) {}
+
+    static Stream<Release> releases() {
+        return Stream.of(
+                new Release("0.1.0-venue", Set.of("2"), "2", "published no changes"),
+                new Release("0.2.0", Set.of(), "9-2", "payout"));
+    }
 
     @TempDir
     Path dir;
 
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0-venue")
-    void snapshotsAndLogsGiveTheSameVenueWhichTradesOn(String fixture) throws IOException {
-        try (var stored = new StoredCluster(fixture, dir);
+    @MethodSource("releases")
+    void snapshotsAndLogsGiveTheSameVenueWhichTradesOn(Release release) throws IOException {
+        try (var stored = new StoredCluster(release.fixture(), dir);
                 Cluster cluster = stored.local.open()) {
             TestCluster local = stored.local;
             Printed printed = new Printed(local, "at-end");
@@ -43,10 +56,10 @@ class UpgradeTest {
             local.ok("verify");
 
             checkStreams(printed, cluster);
-            checkVenue(printed, cluster);
+            checkVenue(release, printed, cluster);
             checkLedger(printed);
             checkRights(local, cluster);
-            checkFixSession(cluster);
+            checkFixSession(release, cluster);
             local.ok("verify");
 
             // The new release's own snapshots must hold the same.
@@ -65,9 +78,9 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0-venue")
-    void itsBackupRestores(String fixture) throws IOException {
-        try (var stored = new StoredCluster(fixture, dir);
+    @MethodSource("releases")
+    void itsBackupRestores(Release release) throws IOException {
+        try (var stored = new StoredCluster(release.fixture(), dir);
                 Cluster cluster = stored.local.open()) {
             TestCluster local = stored.local;
             Printed atEnd = new Printed(local, "at-end");
@@ -78,13 +91,11 @@ class UpgradeTest {
                             1,
                             "results-1: IDs %d to %d"
                                     .formatted(atBackup.lastId("results-1") + 1, atEnd.lastId("results-1")));
-            // The withdrawal and the revocation that followed the backup are in no stream.
-            assertThat(local.ok(restore + " --accept-data-loss"))
-                    .anyMatch(line -> line.contains("published no changes"));
+            assertThat(local.ok(restore + " --accept-data-loss")).anyMatch(line -> line.contains(release.undone()));
             local.ok("up");
             local.ok("verify");
 
-            checkVenue(atBackup, cluster);
+            checkVenue(release, atBackup, cluster);
             try (Cluster restored = local.open();
                     var buyer = new TestTrader(restored, restored.tradeKey(10))) {
                 assertThat(buyer.buy(LTC, 100_00, 5)).isEqualTo(Outcome.ACCEPTED);
@@ -114,13 +125,14 @@ class UpgradeTest {
         }
     }
 
-    private static void checkVenue(Printed printed, Cluster cluster) throws IOException {
+    private static void checkVenue(Release release, Printed printed, Cluster cluster) throws IOException {
         TestCluster local = printed.local();
         assertThat(holdings(local.ok("balances"))).isEqualTo(holdings(printed.stored("balances")));
-        assertThat(wellScaled(Printed.orders(cluster))).isEqualTo(wellScaled(printed.stored("orders")));
+        assertThat(wellScaled(release, Printed.orders(cluster)))
+                .isEqualTo(wellScaled(release, printed.stored("orders")));
         assertThat(Printed.firstColumns(5, local.ok("instruments")))
                 .containsAll(Printed.firstColumns(5, printed.stored("instruments")).stream()
-                        .filter(row -> !row.startsWith(MISSCALED + ","))
+                        .filter(row -> !release.retired().contains(row.split(",", -1)[0]))
                         .toList());
         assertThat(local.ok("history")).containsAll(printed.stored("history"));
     }
@@ -128,7 +140,7 @@ class UpgradeTest {
     /** The release had posted all but the last trade. */
     private void checkLedger(Printed printed) throws IOException {
         for (int group = 1; group <= 2; group++) {
-            List<String> rows = printed.stored(Streams.trades(group));
+            List<String> rows = Printed.firstColumns(9, printed.stored(Streams.trades(group)));
             int omsGroup = group;
             Await.until(TestCluster.PATIENCE, () -> posted(omsGroup).size() >= rows.size() - 1);
             assertThat(posted(group)).startsWith(rows.stream().skip(1).toArray(String[]::new));
@@ -150,7 +162,7 @@ class UpgradeTest {
     }
 
     /** The seller's session goes on at its numbers, learns of the fill that it missed, and still knows its ClOrdIDs. */
-    private void checkFixSession(Cluster cluster) throws IOException {
+    private void checkFixSession(Release release, Cluster cluster) throws IOException {
         int nextSent = Integer.parseInt(Files.readString(dir.resolve("printed/fix-next-sent")));
         try (var fix = new NumberedFixSession(cluster, 9, nextSent)) {
             assertThat(Integer.parseInt(fix.readThrough("35=A").get(0).get(34))).isGreaterThan(8);
@@ -164,7 +176,7 @@ class UpgradeTest {
             fix.send("G", "11=lower 41=moved 55=LTC-USD 54=2 40=2 44=101.00 38=2");
             fix.readThrough("11=lower 150=5 14=1 151=1");
             fix.send("F", "11=gone 41=lower 55=LTC-USD 54=2");
-            fix.readThrough("11=gone 150=4 37=2 14=1 151=0");
+            fix.readThrough("11=gone 150=4 14=1 151=0 37=" + release.fixOrderId());
         }
     }
 
@@ -177,9 +189,9 @@ class UpgradeTest {
                 .toList();
     }
 
-    private static List<String> wellScaled(List<String> orders) {
+    private static List<String> wellScaled(Release release, List<String> orders) {
         return orders.stream()
-                .filter(row -> !row.split(",", -1)[2].equals(MISSCALED))
+                .filter(row -> !release.retired().contains(row.split(",", -1)[2]))
                 .toList();
     }
 
