@@ -61,7 +61,7 @@ public final class Node {
         Tuning tuning = config.tuning();
         Buffers buffers =
                 new Buffers(platform, disk, settings.groupStamp(), tuning.streamSegmentBytes(), tuning.ringBytes());
-        Proposer proposer = new Proposer(platform, this::replica, buffers, tuning.ringBytes());
+        Proposer proposer = new Proposer(platform, this::replica, tuning.ringBytes());
         Host host = new Host(buffers, outboxes -> machineOf(settings.group(), outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
         buffers.adoptFiles();

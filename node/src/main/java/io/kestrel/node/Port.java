@@ -62,7 +62,7 @@ final class Port implements Link.Listener {
         Set<Identity> revoked = parts.host().revoked();
         if (revoked.size() != revocationsEnforced) {
             revocationsEnforced = revoked.size();
-            refused = Set.copyOf(revoked);
+            refused = revoked;
             sessions.values().stream()
                     .filter(session -> revoked.contains(session.link.identity()))
                     .forEach(Session::closeAsRevoked);

@@ -12,6 +12,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Replica;
@@ -134,10 +135,17 @@ final class Requests {
             int cost = charge(session, block.messages());
             Optional<Relay> relay = relayOf(session, stream);
             relay.ifPresent(early -> early.onProposed(parts.host().inlet(stream), append.epoch(), block));
+            // Receipts are timed by the last sequence that they confirm.
+            long timedId = stream.startsWith("receipts-") && session.scope() == Scope.NODE
+                    ? Receipt.lastSequenceIn(block)
+                    : block.last().id();
             propose(session, new LogCommand.Append(stream, append.epoch(), block), cost, applied -> {
                 relay.ifPresent(early -> early.onApplied(parts.host().inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null) {
                     confirmations.onAppended(session, tailOf(stream, attempt));
+                    if (session.scope() == Scope.NODE) {
+                        parts.proposer().time(stream, timedId);
+                    }
                 } else {
                     answer(session, stream, attempt, applied.refusal());
                 }
@@ -239,15 +247,18 @@ final class Requests {
     private void submit(Session session, DirectBuffer batch) {
         int bytes = batch.capacity();
         valve.onPassed(bytes);
-        propose(
-                session,
-                new LogCommand.Submit(batch),
-                bytes + OVERHEAD_BYTES,
-                applied -> confirmations.onSubmitted(session, bytes));
+        propose(session, new LogCommand.Submit(batch), bytes + OVERHEAD_BYTES, applied -> {
+            confirmations.onSubmitted(session, bytes);
+            for (Applied.End end : applied.ends()) {
+                if (end.stream().startsWith("orders-")) {
+                    parts.proposer().time(end.stream(), end.lastId());
+                }
+            }
+        });
     }
 
     private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
-        parts.proposer().propose(command, session.scope() == Scope.NODE, applied -> {
+        parts.proposer().propose(command, applied -> {
             session.unansweredBytes -= cost;
             done.accept(applied);
         });

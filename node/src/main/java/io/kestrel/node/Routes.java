@@ -5,7 +5,6 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.BusAccess;
-import io.kestrel.stream.Holdback;
 import io.kestrel.stream.Intake;
 import io.kestrel.stream.MessageBuffer;
 import io.kestrel.stream.Proposer;

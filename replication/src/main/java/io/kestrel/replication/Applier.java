@@ -120,6 +120,7 @@ final class Applier {
                 && bytes < BYTES_PER_CYCLE
                 && spentNs < NS_PER_CYCLE);
         cost.record(spentNs, bytes);
+        machine.deliver();
         return hasWork();
     }
 

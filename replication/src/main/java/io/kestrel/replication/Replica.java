@@ -19,7 +19,7 @@ import org.agrona.DirectBuffer;
 /**
  * One member of a Raft group. It runs its role and changes role; it owns no thread, socket, file or clock.
  */
-public final class Replica {
+public final class Replica implements Leadership {
     /** The largest body of a command, which leaves room in a frame for the headers around it. */
     public static final int MAX_BODY_BYTES = Link.MAX_FRAME_BYTES / 2;
 
@@ -170,7 +170,7 @@ public final class Replica {
                 .toList();
     }
 
-    /** Whether this node may take input and publish output. */
+    @Override
     public boolean isLeading() {
         return role instanceof Leader leader && leader.isReady() && !stopping;
     }
@@ -193,7 +193,7 @@ public final class Replica {
             if (entry.type() == Entry.COMMAND) {
                 spare.apply(index, entry.timeMs(), entry.payload());
             }
-            while (spare.isPaused()) {
+            for (spare.deliver(); spare.isPaused(); spare.deliver()) {
                 spare.resume();
             }
         }
@@ -218,15 +218,12 @@ public final class Replica {
         return log.bytesAfter(snapshots.valid().index()) > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
     }
 
-    /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
+    @Override
     public long propose(DirectBuffer command) {
         return ((Leader) role).propose(command);
     }
 
-    /**
-     * Runs an action once a quorum round that starts after this call has confirmed this term, and all that was
-     * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.
-     */
+    @Override
     public void confirm(Runnable action) {
         ((Leader) role).confirm(action);
     }

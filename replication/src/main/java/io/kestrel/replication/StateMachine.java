@@ -24,6 +24,9 @@ public interface StateMachine {
     /** Does the next millisecond or so of a paused command. */
     default void resume() {}
 
+    /** Makes known what has been applied since the last call. Until then, applying has no effect outside the machine. */
+    void deliver();
+
     /** Equal on all replicas that have applied the same commands. */
     long digest();
 

@@ -1,11 +1,22 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** What a command did: it was refused, or else it took effect and may have a reply. */
+/**
+ * What a command did: it was refused, or else it took effect and may have a reply.
+ *
+ * @param inlet the inlet that it was for, as the command left it
+ * @param ends after a gateway's batch, where the streams that it may have written end
+ */
 public record Applied(
-        NodeMessage.@Nullable Refusal refusal, @Nullable DirectBuffer reply) {
-    static final Applied DONE = new Applied(null, null);
+        long index,
+        NodeMessage.@Nullable Refusal refusal,
+        @Nullable DirectBuffer reply,
+        NodeStatus.@Nullable Input inlet,
+        List<End> ends) {
+    public record End(String stream, long lastId) {}
 }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's message buffers. */
-public final class Buffers implements Outboxes {
+public final class Buffers {
     private final Platform platform;
     private final SegmentFiles files;
     private final int pageBytes;
@@ -31,13 +31,12 @@ public final class Buffers implements Outboxes {
         this.nextLookNs = platform.nanoTime();
     }
 
-    @Override
     public MessageBuffer named(String stream) {
         return named(stream, ringBytes);
     }
 
-    @Override
-    public MessageBuffer lean(String stream) {
+    /** See {@link Outboxes#lean}. */
+    MessageBuffer lean(String stream) {
         return named(stream, pageBytes);
     }
 
@@ -100,7 +99,7 @@ public final class Buffers implements Outboxes {
 
     /** Moves every buffer to where a snapshot has it. */
     void restore(Positions positions) {
-        positions.outputs().forEach(output -> named(output.stream()));
+
         for (MessageBuffer buffer : all()) {
             Positions.Output output = positions.output(buffer.name());
             rewinds += output.last().id() < buffer.lastId() ? 1 : 0;

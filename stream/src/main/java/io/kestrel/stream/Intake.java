@@ -84,7 +84,7 @@ public final class Intake {
      * The bus holds every result that has been applied, up to this one. A bus can lose its tail, so its word counts only
      * while the reading that brought it goes on.
      */
-    long heldId() {
+    public long heldId() {
         if (!source.isEarly()) {
             return Long.MAX_VALUE;
         }
@@ -134,11 +134,15 @@ public final class Intake {
                 return;
             }
             unapplied++;
-            proposer.propose(new LogCommand.Intake(stream, excerpt), true, applied -> onApplied(applied, bytes));
+            long lastId = excerpt.last().id();
+            proposer.propose(new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, lastId, bytes));
         }
 
         /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */
-        private void onApplied(Applied applied, int bytes) {
+        private void onApplied(Applied applied, long lastId, int bytes) {
+            if (applied.refusal() == null) {
+                proposer.time(stream, lastId);
+            }
             unapplied--;
             refused |= applied.refusal() != null;
             incomplete |= applied.refusal() == NodeMessage.Refusal.INCOMPLETE;

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One node's copy of a stream: the page being written, a ring of recent pages, and segment files behind them. A lost or
  * damaged segment leaves a hole, which a {@link Repairer} fills from a peer.
  */
-public final class MessageBuffer implements Outbox {
+public final class MessageBuffer {
     private final String name;
     private final SegmentFiles files;
     private final Consumer<String> log;
@@ -37,12 +38,7 @@ public final class MessageBuffer implements Outbox {
 
     private Writer open = new Writer();
     private Position openAfter = Position.START;
-    private long lastId;
-
-    /** The checksum is brought up to date only when asked for, over all the bytes since. */
-    private Position summed = Position.START;
-
-    private int summedBytes;
+    private Position last = Position.START;
 
     private Position trimmed = Position.START;
 
@@ -70,50 +66,36 @@ public final class MessageBuffer implements Outbox {
         return name;
     }
 
-    @Override
-    public Writer begin() {
-        return open.beginMessage();
-    }
-
-    @Override
-    public void end() {
-        open.endMessage();
-        lastId++;
-        if (open.length() >= pageBytes) {
-            seal();
-        }
-    }
-
-    @Override
+    /** Takes a copy of the next messages. A page ends with the message that fills it. */
     public void append(Block block) {
-        if (!block.after().equals(last())) {
-            throw new IllegalStateException(name + " ends at " + last() + ", not " + block.after());
+        if (!block.after().equals(last)) {
+            throw new IllegalStateException(name + " ends at " + last + ", not " + block.after());
         }
-        open.bytes(block.messages());
-        lastId = block.last().id();
-        summed = block.last();
-        summedBytes = open.length();
-        if (open.length() >= pageBytes) {
+        DirectBuffer messages = block.messages();
+        int from = 0;
+        while (open.length() + messages.capacity() - from >= pageBytes) {
+            int to = from;
+            long id = last.id();
+            for (; open.length() + to - from < pageBytes; id++) {
+                to += 1 + (messages.getByte(to) & 0xFF);
+            }
+            open.bytes(messages, from, to - from);
+            last = new Position(id, Checksum.extend(last.checksum(), messages, from, to - from));
+            from = to;
             seal();
         }
+        open.bytes(messages, from, messages.capacity() - from);
+        last = block.last();
     }
 
-    @Override
     public long lastId() {
-        return lastId;
+        return last.id();
     }
 
-    @Override
     public Position last() {
-        if (summed.id() < lastId) {
-            summed = new Position(
-                    lastId, Checksum.extend(summed.checksum(), open.view(), summedBytes, open.length() - summedBytes));
-            summedBytes = open.length();
-        }
-        return summed;
+        return last;
     }
 
-    @Override
     public Position trimmed() {
         return trimmed;
     }
@@ -125,7 +107,7 @@ public final class MessageBuffer implements Outbox {
 
     /** The size of what is not yet trimmed, to the nearest page. */
     public long heldBytes() {
-        return trimmedId() == lastId ? 0 : pagedBytes + open.length();
+        return trimmedId() == lastId() ? 0 : pagedBytes + open.length();
     }
 
     /** The highest trim that keeps at least this many bytes. */
@@ -156,7 +138,7 @@ public final class MessageBuffer implements Outbox {
     }
 
     void onPeerTrimmed(long id) {
-        peerTrimmedId = Math.max(peerTrimmedId, Math.min(id, lastId));
+        peerTrimmedId = Math.max(peerTrimmedId, Math.min(id, lastId()));
         dropTrimmed();
     }
 
@@ -171,9 +153,8 @@ public final class MessageBuffer implements Outbox {
             drop(pages.lastEntry().getValue());
         }
         openAfter = newLast;
-        summed = newLast;
-        lastId = newLast.id();
-        markedId = lastId;
+        last = newLast;
+        markedId = lastId();
         mayHaveHoles = true;
         trim(newTrimmed);
     }
@@ -181,7 +162,7 @@ public final class MessageBuffer implements Outbox {
     /** Ends the open page for a snapshot, and returns the last ID. */
     long mark() {
         seal();
-        markedId = lastId;
+        markedId = lastId();
         dropTrimmed();
         return markedId;
     }
@@ -195,7 +176,7 @@ public final class MessageBuffer implements Outbox {
     /** Takes a file found at start-up, unless it is trimmed, overlaps another, or will be made again by replay. */
     boolean adopt(Page page) {
         Map.Entry<Long, Page> before = pages.lowerEntry(page.lastId);
-        boolean wanted = page.lastId <= lastId
+        boolean wanted = page.lastId <= lastId()
                 && page.lastId > trimmedId()
                 && (before == null || before.getValue().lastId <= page.afterId);
         if (wanted) {
@@ -244,8 +225,7 @@ public final class MessageBuffer implements Outbox {
             open = spare.isEmpty()
                     ? new Writer(Math.min(full.length(), pageBytes) + 2 * Writer.MAX_MESSAGE_BYTES)
                     : spare.removeLast().clear();
-            openAfter = summed;
-            summedBytes = 0;
+            openAfter = last;
             keep(block, full);
             dropTrimmed();
         }
@@ -344,7 +324,7 @@ public final class MessageBuffer implements Outbox {
     }
 
     private void dropTrimmed() {
-        if (Math.min(trimmedId(), markedId) > trimNote.id() || trimNote.id() > lastId) {
+        if (Math.min(trimmedId(), markedId) > trimNote.id() || trimNote.id() > lastId()) {
             TrimNote outdated = trimNote;
             trimNote = new TrimNote(name, trimmedId());
             files.write(trimNote);

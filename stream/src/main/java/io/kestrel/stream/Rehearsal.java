@@ -49,8 +49,7 @@ public final class Rehearsal {
             throws IOException {
         Rehearsal rehearsal =
                 new Rehearsal(new Buffers(new WithoutWorkers(platform), disk, "", PAGE_BYTES, RING_BYTES), tails);
-        Host host = new Host(
-                rehearsal.buffers, factory, (index, applied) -> rehearsal.unreached.removeIf(rehearsal::compare));
+        Host host = new Host(rehearsal.buffers, factory, applied -> rehearsal.unreached.removeIf(rehearsal::compare));
         replica.replayInto(host);
         // The last entry may have paused, and written more since it was reported.
         rehearsal.unreached.removeIf(rehearsal::compare);

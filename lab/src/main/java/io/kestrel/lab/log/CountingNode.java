@@ -28,6 +28,7 @@ public final class CountingNode implements StateMachine, Link.Listener {
     private @Nullable Link client;
     private boolean announced;
     private long orders;
+    private int appliedBytes;
 
     public CountingNode(Platform platform, ClusterConfig config, String name, Key key, Disk disk, Scratchpad witness)
             throws IOException {
@@ -49,9 +50,15 @@ public final class CountingNode implements StateMachine, Link.Listener {
                 throw new IllegalStateException("order " + batch.getLong(at) + " came in place of " + (orders - 1));
             }
         }
-        if (announced) {
-            send(new NodeMessage.Submitted(batch.capacity()));
+        appliedBytes += batch.capacity();
+    }
+
+    @Override
+    public void deliver() {
+        if (announced && appliedBytes > 0) {
+            send(new NodeMessage.Submitted(appliedBytes));
         }
+        appliedBytes = 0;
     }
 
     @Override

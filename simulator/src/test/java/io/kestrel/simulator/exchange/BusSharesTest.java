@@ -152,6 +152,7 @@ class BusSharesTest {
 
     private Applied apply(LogCommand command) {
         host.apply(applied.size() + 1L, 1, LogCommand.CODEC.encode(command));
+        host.deliver();
         return applied.get(applied.size() - 1);
     }
 
@@ -172,9 +173,7 @@ class BusSharesTest {
         world.addHost(
                         "bus-" + applied.size(),
                         (platform, disk, scratchpad) -> made.add(new Host(
-                                new Buffers(platform, disk, "bus", 1 << 10, 1 << 10),
-                                BusMachine::new,
-                                (index, done) -> applied.add(done))))
+                                new Buffers(platform, disk, "bus", 1 << 10, 1 << 10), BusMachine::new, applied::add)))
                 .start();
         world.runFor(World.MILLIS);
         return made.get(0);

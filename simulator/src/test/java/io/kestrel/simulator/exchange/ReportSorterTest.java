@@ -3,10 +3,12 @@ package io.kestrel.simulator.exchange;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.world.World;
 import io.kestrel.stream.Buffers;
 import io.kestrel.stream.Cursor;
@@ -40,8 +42,9 @@ class ReportSorterTest {
         world.runFor(World.SECONDS);
         MessageBuffer buffer = started.get(0);
         for (int id = 1; id <= REPORTS; id++) {
-            buffer.begin().varint(id % ACCOUNTS).varint(id);
-            buffer.end();
+            Writer report = new Writer();
+            report.beginMessage().varint(id % ACCOUNTS).varint(id).endMessage();
+            buffer.append(Block.of(buffer.last(), 1, report.view()));
         }
         ReportSorter sorter = new ReportSorter(buffer, 0);
         List<Taker> takers = new ArrayList<>();

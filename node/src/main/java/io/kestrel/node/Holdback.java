@@ -1,8 +1,10 @@
-package io.kestrel.stream;
+package io.kestrel.node;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Trade;
+import io.kestrel.stream.Intake;
+import io.kestrel.stream.Publisher;
 import java.util.List;
 
 /**
@@ -10,7 +12,7 @@ import java.util.List;
  *
  * @param intakes by matching group, from 1
  */
-public record Holdback(List<Intake> intakes) implements Publisher.Gate {
+record Holdback(List<Intake> intakes) implements Publisher.Gate {
     @Override
     public boolean lets(Block trades) {
         Trade trade = new Trade();

@@ -1,0 +1,18 @@
+package io.kestrel.replication;
+
+import org.agrona.DirectBuffer;
+
+/** What a leader's callers may do with its log. */
+public interface Leadership {
+    /** Whether this node may take input and publish output. */
+    boolean isLeading();
+
+    /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
+    long propose(DirectBuffer command);
+
+    /**
+     * Runs an action once a quorum round that starts after this call has confirmed this term, and all that was
+     * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.
+     */
+    void confirm(Runnable action);
+}
