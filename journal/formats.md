@@ -59,3 +59,12 @@ starts that layout. Until then a new program writes the old image, byte for byte
 Converting a snapshot as it is loaded was the obvious design, and is wrong here: replicas load snapshots from different
 indexes, so they would convert different states and their digests would part for good. Migration in an entry of the log
 happens at one index everywhere.
+
+## Testing against the real release
+
+A release compiled from today's sources shares today's mistakes: change a digest, and both sides change. So
+`PreviousReleaseTest` builds 0.2.0 from the history. A stored jar would add tens of megabytes to the repository at each release.
+With one added to matching's digest, it fails in its first mixed phase, where the new member stops.
+
+An erased follower is sent the log, not a snapshot, until its leader has dropped a log file, which is at least 2 MiB.
+So the test starts with 300,000 requests, and reads each installation from the node's log.
