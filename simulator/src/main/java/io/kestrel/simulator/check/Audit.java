@@ -29,6 +29,9 @@ import java.util.Queue;
 public final class Audit {
     private record RequestId(int account, long number) {}
 
+    /** A mass cancel goes once to each instrument, and with instrument 0 once to each group that it only waits for. */
+    private record Part(int instrument, int awaitedGroup) {}
+
     /** A request, and the time of the entry that brought it to matching. */
     private record Input(Request request, long timeMs) {}
 
@@ -39,7 +42,7 @@ public final class Audit {
     private final List<AccountRecord> accounts;
     private final int omsGroups;
     private final Funds funds = new Funds();
-    private final Map<RequestId, Map<Integer, Answer>> accepted = new HashMap<>();
+    private final Map<RequestId, Map<Part, Answer>> accepted = new HashMap<>();
     private final Map<Integer, Long> oldestOpen = new HashMap<>();
     private final Map<Integer, List<Execution>> executionsByAccount = new HashMap<>();
 
@@ -85,8 +88,11 @@ public final class Audit {
         for (Input next : input) {
             Request request = next.request;
             RequestId id = new RequestId(request.account, request.number);
-            Map<Integer, Answer> byInstrument = accepted.computeIfAbsent(id, unused -> new HashMap<>());
-            if (byInstrument.put(request.instrument, new Answer(Outcome.ACCEPTED, group, ++sequence)) != null) {
+            Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
+            if (parts.put(
+                            new Part(request.instrument, request.instrument == 0 ? group : 0),
+                            new Answer(Outcome.ACCEPTED, group, ++sequence))
+                    != null) {
                 throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
             }
             if (next.timeMs == 0) {
