@@ -47,7 +47,7 @@ class GrowthTest {
             local.ok("add-group oms");
             local.ok("add-instrument --instrument 9 --symbol BUSY --matching-group 2");
             local.ok("add-accounts --from 21 --to 22 --oms-group 2");
-            local.ok("deposit --account 21 --asset 0 --id cash --amount 1000");
+            local.ok("deposit --account 21 --asset 0 --id late-cash --amount 1000");
             local.ok("deposit --account 2 --asset 9 --id busy --amount 10");
             trade(local, 21, 2, 1);
             trade(local, 21, 2, 9);
@@ -95,9 +95,10 @@ class GrowthTest {
 
             local.ok("add-group matching");
 
-            try (var connections = new Connections(cluster.key(leaked), Tls.NONE)) {
+            try (Cluster grown = local.open();
+                    var connections = new Connections(cluster.key(leaked), Tls.NONE)) {
                 NodeClient added =
-                        connections.node(cluster.config().members("matching-2").get(0));
+                        connections.node(grown.config().members("matching-2").get(0));
                 assertThatThrownBy(() -> added.status(TestCluster.PATIENCE)).hasMessageContaining("revoked");
             }
         }
