@@ -61,7 +61,7 @@ final class Treasury {
         keys.use(transfer, timeMs, () -> {
             refuseIf(
                     state.venue.hasRules3() && state.venue.pressure(0) == Pressure.FULL && !onlyReserves(transfer),
-                    "the venue is overloaded: a disk or a stream's budget is used up; "
+                    Transfer.OVERLOADED + ": a disk or a stream's budget is used up; "
                             + "once kestrel status is clear, send the transfer under a new key");
             rehearse(transfer.movements());
             new Occupancy(state).requireRoomFor(transfer.movements());

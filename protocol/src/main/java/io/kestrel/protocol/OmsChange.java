@@ -23,6 +23,9 @@ public sealed interface OmsChange {
     @Tag(1)
     record Transfer(
             String key, List<Movement> movements, @Since(2) long issuedMs) implements OmsChange {
+        /** In the cause of a refusal for want of room, after which the transfer can be sent under a new key. */
+        public static final String OVERLOADED = "the venue is overloaded";
+
         public Transfer(String key, List<Movement> movements) {
             this(key, movements, 0);
         }

@@ -1,16 +1,19 @@
 package io.kestrel.lab.load;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.lab.check.BalanceRow;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Holdings;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -71,7 +74,7 @@ final class BackOffice {
      * The keys depend on the amounts and on how much the cluster has traded. So each load that follows trading deposits
      * again, but one that is repeated because it failed before its first request does not.
      */
-    void deposit(long[] holdings, Funding funding, long requestsSoFar) {
+    void deposit(long[] holdings, Funding funding, long requestsSoFar) throws IOException {
         for (OmsClient group : groups) {
             List<AccountRange> ranges = group.venue().accounts();
             List<OmsChange.Movement> movements = LongStream.of(holdings)
@@ -83,8 +86,27 @@ final class BackOffice {
                 List<OmsChange.Movement> batch =
                         movements.subList(from, Math.min(movements.size(), from + OmsChange.MAX_ITEMS));
                 UUID content = UUID.nameUUIDFromBytes(batch.toString().getBytes(StandardCharsets.UTF_8));
-                group.change(new OmsChange.Transfer("load-" + requestsSoFar + "-" + content, batch));
+                transfer(group, "load-" + requestsSoFar + "-" + content, batch);
             }
+        }
+    }
+
+    /** Deposits can outrun the ledgers until the venue refuses them. A refusal uses up its key, so each attempt has its own. */
+    private static void transfer(OmsClient group, String key, List<OmsChange.Movement> movements) throws IOException {
+        int[] attempts = {0};
+        boolean done = Await.until(Load.PATIENCE, () -> {
+            try {
+                group.change(new OmsChange.Transfer(attempts[0]++ == 0 ? key : key + "-" + attempts[0], movements));
+                return true;
+            } catch (KestrelException e) {
+                if (String.valueOf(e.getMessage()).contains(OmsChange.Transfer.OVERLOADED)) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+        if (!done) {
+            throw new KestrelException(OmsChange.Transfer.OVERLOADED + ", and takes no deposits; see kestrel status");
         }
     }
 

@@ -12,6 +12,7 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.simulator.check.Violation;
@@ -19,7 +20,9 @@ import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +39,18 @@ public final class Operator {
     private static final Key KEY = Keys.of(Scope.ADMIN, "operator");
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    private static final long RETRY_NS = 200 * World.MILLIS;
+
+    private record Retry(long dueNs, int omsGroup, Transfer transfer) {}
+
     private record Errand(NodeConnection connection, CompletableFuture<?> outcome) {}
 
     private final ClusterConfig config;
     private final Host host;
     private final Map<String, Caller> callers = new TreeMap<>();
     private final List<Errand> errands = new ArrayList<>();
+    private final Deque<Retry> retries = new ArrayDeque<>();
+    private int renewedKeys;
     private @Nullable Platform platform;
 
     Operator(World world, ClusterConfig config) {
@@ -68,7 +77,9 @@ public final class Operator {
     }
 
     public boolean isIdle() {
-        return errands.isEmpty() && callers.values().stream().allMatch(caller -> caller.unanswered() == 0);
+        return errands.isEmpty()
+                && retries.isEmpty()
+                && callers.values().stream().allMatch(caller -> caller.unanswered() == 0);
     }
 
     void register(String stream, String consumer) {
@@ -76,7 +87,16 @@ public final class Operator {
     }
 
     void change(int omsGroup, OmsChange change) {
-        callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change), OmsReply.Done.class, done -> {});
+        callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change), OmsReply.class, reply -> {
+            if (change instanceof Transfer transfer
+                    && reply instanceof OmsReply.Failed failed
+                    && failed.cause().contains(Transfer.OVERLOADED)) {
+                Transfer again = new Transfer("again-" + ++renewedKeys, transfer.movements());
+                retries.add(new Retry(requireNonNull(platform).nanoTime() + RETRY_NS, omsGroup, again));
+            } else if (!(reply instanceof OmsReply.Done)) {
+                throw new Violation(Rule.PROGRESS, change + " got " + reply);
+            }
+        });
     }
 
     <T extends OmsReply> void callOms(int omsGroup, OmsCall call, Class<T> expected, Consumer<T> then) {
@@ -113,6 +133,10 @@ public final class Operator {
     }
 
     private boolean poll(long nowNs) {
+        while (!retries.isEmpty() && nowNs - retries.element().dueNs() >= 0) {
+            Retry retry = retries.remove();
+            change(retry.omsGroup(), retry.transfer());
+        }
         callers.values().forEach(caller -> caller.poll(nowNs));
         for (Iterator<Errand> each = errands.iterator(); each.hasNext(); ) {
             Errand errand = each.next();
