@@ -6,6 +6,7 @@ import io.kestrel.client.Message;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.kafka.StockConsumer;
+import io.kestrel.kafka.Stranger;
 import io.kestrel.lab.bench.Scene;
 import io.kestrel.lab.bench.ScratchCluster;
 import io.kestrel.lab.bench.Trial;
@@ -24,7 +25,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,46 @@ class KafkaClusterTest {
                 audit.commit(held.lastId());
                 test.awaitStatus("the results' trim", status -> isTrimmed(status, RESULTS));
             }
+        }
+    }
+
+    @Test
+    void noCommandCallsATopicWithARepeatCleanAndAnEmptiedOneIsRepaired(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
+                Cluster cluster = test.open();
+                var admin = kafka.admin()) {
+            String topic = "kestrel." + cluster.config().id() + "." + RESULTS;
+            String fault = topic + " repeats ID 1, at offset";
+            test.ok(Tapes.load(folder, 200, 1));
+
+            Stranger.repeatFirst(kafka.bootstrap(), topic);
+
+            test.run("verify").failedWith(1, fault);
+            test.run("repair-bus").failedWith(1, fault);
+            test.awaitStatus(
+                    "the alarm",
+                    status -> status.leader("matching-1")
+                            .map(ClusterStatus.NodeState::replica)
+                            .filter(replica -> !replica.alarms().isEmpty())
+                            .isPresent());
+            assertThat(test.run("status").out()).contains("ALARM in matching-1: " + fault);
+
+            test.ok("down");
+            admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            cluster.config().nodes().forEach(node -> test.ok("start " + node.name()));
+            test.awaitStatus(
+                    "the emptied topic's alarm",
+                    status -> status.stream(RESULTS)
+                            .filter(stream -> stream.stuck().contains("run kestrel repair-bus"))
+                            .isPresent());
+
+            assertThat(test.ok("repair-bus")).contains(RESULTS + ": the emptied topic starts again at ID 1");
+            test.ok("verify");
+            assertThat(test.run("status").out()).doesNotContain("ALARM");
         }
     }
 

@@ -2,12 +2,13 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Block;
-import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,7 +24,7 @@ final class Appender {
     private static final int LEAST_BATCH_BYTES = 16 << 10;
     private static final int MOST_BATCH_BYTES = 1_000_000;
 
-    /** Room for the batch's header, the longest record and its {@link EpochHeader}. */
+    /** Room for the batch's header, the longest record and its {@link BatchHeaders}. */
     private static final int RESERVE_BYTES = 512;
 
     /** Batches grow while the link carries them quickly, and shrink long before one would time out. */
@@ -32,6 +33,9 @@ final class Appender {
     private static final long SLOW_NS = 1_000_000_000;
     private static final long WAIT_MS = 10;
 
+    /** For so long an answer vouches for the log. Brokers need far longer to lose power and return. */
+    private static final long QUIET_NS = 1_000_000_000;
+
     /** Told of each batch that every replica in sync holds. */
     interface Listener {
         void onHeld(Position tail, long endOffset, int messageBytes);
@@ -39,33 +43,36 @@ final class Appender {
 
     private record Batch(Position last, int count, int messageBytes, boolean full, long sentNs) {}
 
+    private final LeaderLog log;
     private final BrokerLink link;
     private final Topics.Topic topic;
     private final Fence.Producer producer;
     private final Compression compression;
-    private final Header[] epochHeader;
+    private final Header[] headers;
     private final Listener listener;
     private final int mostBytes;
     private final ByteBuffer buffer;
     private final Entry.Encoder entries = new Entry.Encoder();
     private final Deque<Batch> inFlight = new ArrayDeque<>();
     private int batchBytes;
-    private int sequence;
+    private int sequence = Fence.ANCHOR_SEQUENCE + 1;
+    private long heardNs;
     private long endOffset;
 
     Appender(
             KafkaSettings settings,
-            BrokerLink link,
-            Topics.Topic topic,
+            LeaderLog log,
             Fence.Producer producer,
-            Epoch epoch,
+            List<Header> headers,
             long endOffset,
             Listener listener) {
-        this.link = link;
-        this.topic = topic;
+        this.log = log;
+        this.link = log.link();
+        this.topic = log.topic();
         this.producer = producer;
         this.compression = settings.compression();
-        this.epochHeader = new Header[] {EpochHeader.of(epoch)};
+        this.headers = headers.toArray(Header[]::new);
+        this.heardNs = producer.markedNs();
         this.endOffset = endOffset;
         this.listener = listener;
         this.mostBytes = Math.min(MOST_BATCH_BYTES, topic.maxBatchBytes());
@@ -88,12 +95,27 @@ final class Appender {
      */
     void poll() {
         if (entries.hasNext() && (inFlight.isEmpty() || entries.bytesLeft() >= batchBytes) && link.canSend()) {
+            if (inFlight.isEmpty() && System.nanoTime() - heardNs > QUIET_NS) {
+                requireSameEnd();
+                return;
+            }
             send();
         }
         AbstractResponse answer = link.poll(isIdle() ? 0 : WAIT_MS);
         if (answer != null) {
             onLanded(inFlight.removeFirst(), BrokerLink.offsetOf(answer));
         }
+    }
+
+    /** A log that has lost every fence takes any sequence, and one whose epochs were issued twice may take ours. */
+    private void requireSameEnd() {
+        long askedNs = System.nanoTime();
+        long found = log.end().offset();
+        if (found != endOffset) {
+            throw new ProducerFencedException("another writer has moved the end of " + topic.name() + " from offset "
+                    + endOffset + " to " + found);
+        }
+        heardNs = askedNs;
     }
 
     /** The one buffer is free again by now, since a link takes no request while it writes another. */
@@ -109,7 +131,7 @@ final class Appender {
             count++;
             messageBytes += value.remaining() - Entry.HEAD_BYTES;
             full = records.uncompressedBytesWritten() + 2 * RESERVE_BYTES > batchBytes;
-            records.append(timeMs, null, value, full || !entries.hasNext() ? epochHeader : Record.EMPTY_HEADERS);
+            records.append(timeMs, null, value, full || !entries.hasNext() ? headers : Record.EMPTY_HEADERS);
         } while (!full && entries.hasNext());
         sequence = DefaultRecordBatch.incrementSequence(sequence, count);
         inFlight.addLast(new Batch(entries.position(), count, messageBytes, full, System.nanoTime()));
@@ -118,10 +140,11 @@ final class Appender {
 
     private void onLanded(Batch batch, long offset) {
         if (offset != endOffset) {
-            throw new KestrelException(batch.count + " records landed at offset " + offset + " of " + topic.name()
-                    + ", whose tail was at " + endOffset);
+            throw new KestrelException("ALARM: " + batch.count + " records landed at offset " + offset + " of "
+                    + topic.name() + ", whose tail was at " + endOffset);
         }
         endOffset += batch.count;
+        heardNs = batch.sentNs;
         long tookNs = System.nanoTime() - batch.sentNs;
         if (tookNs > SLOW_NS && batchBytes / 2 >= LEAST_BATCH_BYTES) {
             batchBytes /= 2;

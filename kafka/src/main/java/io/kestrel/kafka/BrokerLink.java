@@ -44,22 +44,7 @@ final class BrokerLink implements AutoCloseable {
 
     BrokerLink(KafkaSettings settings, Node broker) {
         this.broker = broker;
-        this.client = ClientUtils.createNetworkClient(
-                settings.forProducer(),
-                List.of(),
-                "kestrel",
-                metrics,
-                "kestrel",
-                new LogContext(),
-                new ApiVersions(),
-                Time.SYSTEM,
-                MAX_IN_FLIGHT,
-                TIMEOUT_MS,
-                null,
-                new ManualMetadataUpdater(List.of(broker)),
-                new DefaultHostResolver(),
-                null,
-                null);
+        this.client = client(settings, metrics, List.of(broker));
         try {
             if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, TIMEOUT_MS)) {
                 throw new TimeoutException("broker " + broker.id() + " does not answer");
@@ -71,6 +56,26 @@ final class BrokerLink implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    /** Kafka's own connections, with the operator's security settings, and no metadata or retries of their own. */
+    static NetworkClient client(KafkaSettings settings, Metrics metrics, List<Node> brokers) {
+        return ClientUtils.createNetworkClient(
+                settings.forProducer(),
+                List.of(),
+                "kestrel",
+                metrics,
+                "kestrel",
+                new LogContext(),
+                new ApiVersions(),
+                Time.SYSTEM,
+                MAX_IN_FLIGHT,
+                TIMEOUT_MS,
+                null,
+                new ManualMetadataUpdater(brokers),
+                new DefaultHostResolver(),
+                null,
+                null);
     }
 
     /** False while a request is still being written, too many are unanswered, or the broker throttles us. */
@@ -122,13 +127,21 @@ final class BrokerLink implements AutoCloseable {
 
     /** Asks that every replica in sync hold the batch. */
     static ProduceRequest.Builder append(Topics.Topic topic, MemoryRecords batch) {
-        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MS);
+        return append(topic, null, batch);
+    }
+
+    /** A batch in a transaction follows the first version of that protocol. */
+    static ProduceRequest.Builder append(Topics.Topic topic, @Nullable String transactionalId, MemoryRecords batch) {
+        var request = new ProduceRequestData()
+                .setTransactionalId(transactionalId)
+                .setAcks((short) -1)
+                .setTimeoutMs(TIMEOUT_MS);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
                         .setName(topic.name())
                         .setTopicId(topic.id())
                         .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
-        return ProduceRequest.builder(request);
+        return ProduceRequest.builder(request, transactionalId != null);
     }
 
     /** Where an {@link #append} landed. Throws if it was refused. */

@@ -3,8 +3,10 @@ package io.kestrel.kafka;
 import io.kestrel.client.KestrelException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -12,10 +14,12 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes Kafka's clients. That can block on DNS, or fail, so it is never done on a loop. */
+/** Makes Kafka's clients, which start from the brokers on the {@link Roster}. That can block on DNS, or fail, so it is never done on a loop. */
 final class Brokers implements AutoCloseable {
     private final KafkaSettings settings;
+    private @Nullable Roster roster;
     private @Nullable Admin admin;
+    private int adminEdition;
     private boolean closed;
 
     Brokers(KafkaSettings settings) {
@@ -26,20 +30,19 @@ final class Brokers implements AutoCloseable {
         return settings;
     }
 
-    /** Shared by all threads. */
-    synchronized Admin admin() {
-        if (closed) {
-            throw new KafkaException("the client is closed");
-        }
-        if (admin == null) {
-            admin = Admin.create(settings.forAdmin());
-        }
-        return admin;
+    /** Changes when Kafka drops a broker. Whatever was connected under an earlier edition must be replaced. */
+    Roster.Edition edition() {
+        return roster().edition();
     }
 
-    KafkaConsumer<ByteBuffer, ByteBuffer> consumer(int fetchWaitMs, int fetchBytes) {
+    /** Shared by all threads, and not to be kept. */
+    Admin admin() {
+        return adminOf(edition());
+    }
+
+    KafkaConsumer<ByteBuffer, ByteBuffer> consumer(Roster.Edition edition, int fetchWaitMs, int fetchBytes) {
         return new KafkaConsumer<>(
-                settings.forConsumer(fetchWaitMs, fetchBytes),
+                settings.through(edition.servers()).forConsumer(fetchWaitMs, fetchBytes),
                 new ByteBufferDeserializer(),
                 new ByteBufferDeserializer());
     }
@@ -76,8 +79,41 @@ final class Brokers implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        if (roster != null) {
+            roster.close();
+        }
         if (admin != null) {
             admin.close(Duration.ZERO);
+        }
+    }
+
+    private synchronized Roster roster() {
+        requireOpen();
+        if (roster == null) {
+            roster = new Roster(settings);
+        }
+        return roster;
+    }
+
+    private synchronized Admin adminOf(Roster.Edition edition) {
+        requireOpen();
+        Admin old = admin;
+        if (old != null && adminEdition >= edition.number()) {
+            return old;
+        }
+        admin = Admin.create(settings.through(edition.servers()).forAdmin());
+        adminEdition = edition.number();
+        if (old != null) {
+            // Another thread may be about to make a call on it.
+            CompletableFuture.delayedExecutor(KafkaSettings.STEP.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> old.close(Duration.ZERO));
+        }
+        return admin;
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new KafkaException("the client is closed");
         }
     }
 }

@@ -81,7 +81,8 @@ final class Consumers implements AutoCloseable {
         TopicPartition partition = settings.partition(stream);
         List<BusCall.Cursor> cursors = cursors(stream);
         long endOffset = probe.end(partition).offset();
-        Position tail = probe.tail(partition, endOffset).position();
+        Position tail =
+                probe.last(partition, endOffset).map(Probe.Tail::position).orElse(Position.START);
         Position trimmed = probe.first(partition, probe.startOffset(partition), endOffset)
                 .map(Entry::after)
                 .orElse(tail);

@@ -20,6 +20,11 @@ record Entry(long offset, Position after, Position last, DirectBuffer message) {
 
     private static final byte FORMAT = 1;
 
+    /** The value of a record that is aborted. Even a consumer that reads those takes it for an ID that it has passed. */
+    static byte[] ofIdZero() {
+        return ByteBuffer.allocate(HEAD_BYTES + 1).put(FORMAT).array();
+    }
+
     /** Null for a record that some other program wrote. Passing it over is safe, because the chain is checked. */
     static @Nullable Entry decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         if (record.value() == null || record.value().remaining() <= HEAD_BYTES) {

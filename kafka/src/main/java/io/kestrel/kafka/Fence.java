@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -21,6 +22,9 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
@@ -31,18 +35,25 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
 
 /**
- * Shuts every earlier writer out of a topic. A transaction with no records leaves a marker in the partition, after which
- * the partition refuses lower epochs of that producer ID, with no help from the coordinator.
+ * Shuts every earlier writer out of a topic. An aborted transaction leaves a marker in the partition, after which the
+ * partition refuses lower epochs of that producer ID, with no help from the coordinator.
  *
- * <p>A partition can lose a marker, by a power cut or by forgetting an idle producer. Either comes only after the broker
- * has closed the connections of those whom the marker shut out. So a writer connects <i>before</i> it fences, and
- * writes on that connection alone. For one thread.
+ * <p>A partition can lose a marker, by a power cut or by forgetting an idle producer. Mostly that comes only after the
+ * broker has closed the connections of those whom the marker shut out. So a writer connects <i>before</i> it fences,
+ * and writes on that connection alone.
+ *
+ * <p>But a broker that stays up can cut its log to match replicas that lost power. A partition takes sequence 0 of a
+ * higher epoch wherever its log ends, so that sequence goes to the transaction's one record, the <i>anchor</i>. Messages
+ * start at sequence 1, and are refused by a log that has lost the anchor, and with it perhaps the tail. For one thread.
  */
 final class Fence {
     /** Nobody writes from this epoch on. Marking one closes a producer ID before Kafka replaces it at 32,767. */
     static final short RETIRED_EPOCH = 32_700;
+
+    static final int ANCHOR_SEQUENCE = 0;
 
     private static final int TRANSACTION_TIMEOUT_MS = 10_000;
     private static final long ASK_AGAIN_NS = 1_000_000;
@@ -59,15 +70,17 @@ final class Fence {
 
     private final Brokers brokers;
     private final Topics.Topic topic;
+    private final LeaderLog log;
     private final BrokerLink link;
     private final BooleanSupplier abandoned;
     private long progressNs = System.nanoTime();
 
-    /** {@code link} is the one to the topic's leader that the caller will write on. */
-    Fence(Brokers brokers, Topics.Topic topic, BrokerLink link, BooleanSupplier abandoned) {
+    /** The caller will write on {@code log}'s connection. */
+    Fence(Brokers brokers, LeaderLog log, BooleanSupplier abandoned) {
         this.brokers = brokers;
-        this.topic = topic;
-        this.link = link;
+        this.topic = log.topic();
+        this.log = log;
+        this.link = log.link();
         this.abandoned = abandoned;
     }
 
@@ -85,10 +98,21 @@ final class Fence {
     }
 
     /**
+     * Where the log ends, with every other writer shut out. An end beyond a later fence will not do, since a cut of the
+     * log could take that fence and its messages, and leave our anchor.
+     */
+    Probe.End seal(Producer own) {
+        retireOthers(own);
+        Probe.End end = log.end();
+        requireLatest(producers(), own.id(), own.epoch());
+        return end;
+    }
+
+    /**
      * The marker covers one producer ID. If the coordinator has lost an earlier one, a marker is written for it directly,
      * which also ends a transaction that it left hanging.
      */
-    void retireOthers(Producer own) {
+    private void retireOthers(Producer own) {
         for (ProducerState other : producers()) {
             boolean hanging = other.currentTransactionStartOffset().isPresent();
             if (other.producerId() != own.id() && (hanging || isLive(other))) {
@@ -142,11 +166,9 @@ final class Fence {
             }
             // A coordinator that has lost its tail issues epochs a second time. Asking again raises them.
             if (issued.producerEpoch() > knownEpoch && knownEpoch < RETIRED_EPOCH) {
-                abortNothing(transactionalId, coordinator, issued.producerId(), issued.producerEpoch());
+                abortAnchor(transactionalId, coordinator, issued.producerId(), issued.producerEpoch());
                 known = producers();
-                ProducerState marked = find(known, issued.producerId())
-                        .filter(state -> state.producerEpoch() == issued.producerEpoch() && state.lastSequence() < 0)
-                        .orElseThrow(() -> new ProducerFencedException("another fence has overtaken this one"));
+                ProducerState marked = requireLatest(known, issued.producerId(), issued.producerEpoch());
                 if (issued.producerEpoch() < RETIRED_EPOCH) {
                     return Optional.of(new Producer(
                             issued.producerId(), issued.producerEpoch(), marked.lastTimestamp(), System.nanoTime()));
@@ -155,8 +177,8 @@ final class Fence {
         }
     }
 
-    /** The first version of the transaction protocol puts our own epoch in the marker, and needs no record. */
-    private void abortNothing(String transactionalId, BrokerLink coordinator, long producerId, short epoch) {
+    /** The first version of the transaction protocol puts our own epoch in the marker, so the sequence runs on past it. */
+    private void abortAnchor(String transactionalId, BrokerLink coordinator, long producerId, short epoch) {
         var add = AddPartitionsToTxnRequest.Builder.forClient(
                 transactionalId, producerId, epoch, List.of(topic.partition()));
         coordinator
@@ -164,6 +186,10 @@ final class Fence {
                 .errorCounts()
                 .keySet()
                 .forEach(Errors::maybeThrow);
+        var anchor = new SimpleRecord(RecordBatch.NO_TIMESTAMP, null, Entry.ofIdZero());
+        var batch =
+                MemoryRecords.withTransactionalRecords(Compression.NONE, producerId, epoch, ANCHOR_SEQUENCE, anchor);
+        BrokerLink.offsetOf(link.call(BrokerLink.append(topic, transactionalId, batch), ProduceResponse.class));
         var end = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(producerId)
@@ -173,14 +199,14 @@ final class Fence {
                 .call(new EndTxnRequest.Builder(end, false), EndTxnResponse.class)
                 .error()
                 .maybeThrow();
-        // That answer comes before the marker is written, and until then the last writer can still add to the tail.
+        // That answer comes before the marker is written, and until then the partition takes no batch.
         while (isEnding(describe(transactionalId))) {
             requirePatience();
             LockSupport.parkNanos(ASK_AGAIN_NS);
         }
     }
 
-    /** A coordinator gives up for good on a marker that the partition refuses. Only a lost tail puts it behind. */
+    /** A coordinator gives up for good on a marker that the partition refuses. Only a lost tail puts it behind. An anchor waits for a marker of its own epoch, which is not refused. */
     private boolean isStuck(String transactionalId) {
         // In this order another's fence cannot make the partition seem ahead.
         List<ProducerState> known = producers();
@@ -189,6 +215,7 @@ final class Fence {
                 && find(known, ending.producerId())
                         .map(state -> state.producerEpoch() > ending.producerEpoch()
                                 || (state.producerEpoch() == ending.producerEpoch()
+                                        && state.lastSequence() != ANCHOR_SEQUENCE
                                         && state.currentTransactionStartOffset().isPresent()))
                         .orElseGet(() -> known.stream().anyMatch(Fence::isLive));
     }
@@ -212,41 +239,43 @@ final class Fence {
         }
     }
 
-    /** The admin client can spend a whole timeout looking for a broker that has just come to lead, so this asks it directly. */
     private List<ProducerState> producers() {
         var request = new DescribeProducersRequestData();
         request.topics()
                 .add(new DescribeProducersRequestData.TopicRequest()
                         .setName(topic.name())
                         .setPartitionIndexes(List.of(0)));
-        // Not on the writer's link, which must fall idle for the broker to close it.
-        try (var leader = new BrokerLink(brokers.settings(), topic.leader())) {
-            var answer = leader.call(new DescribeProducersRequest.Builder(request), DescribeProducersResponse.class)
-                    .data()
-                    .topics()
-                    .get(0)
-                    .partitions()
-                    .get(0);
-            Errors.forCode(answer.errorCode()).maybeThrow();
-            return answer.activeProducers().stream()
-                    .map(state -> new ProducerState(
-                            state.producerId(),
-                            state.producerEpoch(),
-                            state.lastSequence(),
-                            state.lastTimestamp(),
-                            state.coordinatorEpoch() < 0
-                                    ? OptionalInt.empty()
-                                    : OptionalInt.of(state.coordinatorEpoch()),
-                            state.currentTxnStartOffset() < 0
-                                    ? OptionalLong.empty()
-                                    : OptionalLong.of(state.currentTxnStartOffset())))
-                    .toList();
-        }
+        var answer = link.call(new DescribeProducersRequest.Builder(request), DescribeProducersResponse.class)
+                .data()
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
+        Errors.forCode(answer.errorCode()).maybeThrow();
+        return answer.activeProducers().stream()
+                .map(state -> new ProducerState(
+                        state.producerId(),
+                        state.producerEpoch(),
+                        state.lastSequence(),
+                        state.lastTimestamp(),
+                        state.coordinatorEpoch() < 0 ? OptionalInt.empty() : OptionalInt.of(state.coordinatorEpoch()),
+                        state.currentTxnStartOffset() < 0
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(state.currentTxnStartOffset())))
+                .toList();
     }
 
     private TransactionDescription describe(String transactionalId) {
         return Brokers.await(
                 brokers.admin().describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+
+    private static ProducerState requireLatest(List<ProducerState> known, long producerId, short epoch) {
+        return find(known, producerId)
+                .filter(state -> state.producerEpoch() == epoch
+                        && state.lastSequence() == ANCHOR_SEQUENCE
+                        && state.currentTransactionStartOffset().isEmpty())
+                .orElseThrow(() -> new ProducerFencedException("another fence has overtaken this one"));
     }
 
     private static Optional<ProducerState> find(List<ProducerState> known, long producerId) {

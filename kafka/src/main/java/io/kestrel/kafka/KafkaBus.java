@@ -27,6 +27,8 @@ import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -63,16 +65,38 @@ public final class KafkaBus implements Bus {
         });
     }
 
-    /** Repairs a topic that has fallen behind its sender's trim point, with the first messages that are still held. */
+    /** Repairs a topic that has fallen behind its sender's trim point or been emptied, with the first messages that are still held. */
     public void resumeAt(String stream, Block first, Duration timeout) {
         retry(timeout, () -> {
-            try (var writer = new TopicWriter(brokers, stream)) {
-                writer.appendAfterGap(first);
+            try {
+                new TopicWriter(brokers, stream).appendAfterGap(first);
                 return true;
-            } catch (ProducerFencedException | InvalidProducerEpochException e) {
+            } catch (ProducerFencedException
+                    | InvalidProducerEpochException
+                    | InvalidTxnStateException
+                    | OutOfOrderSequenceException e) {
+                // Which refusal it is depends on how far the other's fence has come.
                 throw new TimeoutException("the stream's publisher keeps fencing the repair", e);
             }
         });
+    }
+
+    /** Whether every message has been deleted. A publisher then cannot tell where to go on. */
+    public boolean isEmptied(String stream, Duration timeout) {
+        TopicPartition partition = brokers.settings().partition(stream);
+        return retry(
+                timeout,
+                () -> probe.startOffset(partition) > 0
+                        && probe.last(partition, probe.stableOffset(partition)).isEmpty());
+    }
+
+    /** Reads the whole topic as a stock consumer does. {@code timeout} is for each step of the way. */
+    public TopicAudit audit(String stream, Duration timeout) {
+        try {
+            return TopicAudit.of(brokers, stream, timeout);
+        } catch (KafkaException e) {
+            throw new KestrelException(brokers.explain(e), e);
+        }
     }
 
     /** The generation that published the stream's last message, or 0 if there is none. */

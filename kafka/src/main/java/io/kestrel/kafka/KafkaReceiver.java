@@ -5,6 +5,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Receiver;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +20,9 @@ final class KafkaReceiver implements Receiver {
     private static final long AFTER_SESSION_MS = 1_000;
     private static final long SESSION_GAP_MS = 50;
 
+    /** After a refusal that takes an operator, whose repair needs room between two fences. */
+    private static final long REFUSED_GAP_MS = 500;
+
     /** Each step has its own timeout and reports its own cause. This only backs them up. */
     private static final long TIMEOUT_NS = 5 * KafkaSettings.STEP.toNanos();
 
@@ -31,12 +35,12 @@ final class KafkaReceiver implements Receiver {
     private @Nullable Publication latest;
     private long standByMs;
 
-    KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
+    KafkaReceiver(Brokers brokers, String stream, Duration trimMargin, Executor loop, Background background) {
         this.brokers = brokers;
         this.loop = loop;
         this.writer = new TopicWriter(brokers, stream);
-        this.keeper = new TopicKeeper(brokers, stream);
-        background.start("publish-" + stream, this::publishNext, writer::close);
+        this.keeper = new TopicKeeper(brokers, stream, trimMargin);
+        background.start("publish-" + stream, this::publishNext, () -> {});
         background.start("trim-" + stream, this::trim, keeper::close);
     }
 
@@ -92,6 +96,11 @@ final class KafkaReceiver implements Receiver {
         return keeper.notes();
     }
 
+    @Override
+    public List<String> alarms() {
+        return current == null ? List.of() : keeper.fault().stream().toList();
+    }
+
     private void publishNext() throws InterruptedException {
         Publication session = waiting.poll(standByMs, TimeUnit.MILLISECONDS);
         if (session == null) {
@@ -104,10 +113,11 @@ final class KafkaReceiver implements Receiver {
         try {
             writer.publish(session);
         } catch (KafkaException | KestrelException e) {
-            if (!session.isPublishing()) {
-                Thread.sleep(SESSION_GAP_MS);
-            }
+            boolean published = session.isPublishing();
             session.fail(brokers.explain(e));
+            if (!published) {
+                Thread.sleep(e instanceof KestrelException ? REFUSED_GAP_MS : SESSION_GAP_MS);
+            }
         }
         standByMs = AFTER_SESSION_MS;
     }

@@ -5,16 +5,19 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Where Kafka is, what a cluster's topics and groups are called, and how its clients are configured.
@@ -87,6 +90,24 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
     /** The compacted topic in which their positions outlive their groups' offsets. */
     TopicPartition positions() {
         return partition("positions");
+    }
+
+    /** The same Kafka, reached through other brokers. */
+    KafkaSettings through(String servers) {
+        return new KafkaSettings(servers, cluster, client, keepMs);
+    }
+
+    /** Numbered below zero, as no broker is. A malformed address is left for Kafka's own clients to refuse. */
+    List<Node> bootstrapNodes() {
+        List<Node> nodes = new ArrayList<>();
+        for (String address : bootstrap.strip().split("\\s*,\\s*", -1)) {
+            if (address.matches(".+:[0-9]{1,5}")
+                    && Utils.getHost(address) != null
+                    && Utils.getPort(address) <= 0xFFFF) {
+                nodes.add(new Node(-1 - nodes.size(), Utils.getHost(address), Utils.getPort(address)));
+            }
+        }
+        return nodes;
     }
 
     Map<String, Object> forAdmin() {

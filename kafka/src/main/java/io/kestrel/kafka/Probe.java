@@ -4,29 +4,25 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Looks at chosen places of a topic, seeing only committed records. For one thread. */
 final class Probe implements AutoCloseable {
-    private static final Duration POLL = Duration.ofMillis(50);
-    private static final int FETCH_BYTES = 64 << 10;
     private static final int FIRST_WINDOW = 4;
     private static final int GUESSES_A_HALVING = 3;
 
@@ -37,29 +33,37 @@ final class Probe implements AutoCloseable {
     record End(long offset, int leaderEpoch) {}
 
     private final Brokers brokers;
-    private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+    private final @Nullable LeaderLog only;
+    private final Map<TopicPartition, LeaderLog> logs = new HashMap<>();
+    private Roster.@Nullable Edition edition;
 
+    /** Asks whichever broker leads. */
     Probe(Brokers brokers) {
+        this(brokers, null);
+    }
+
+    /** With {@code only}, asks nobody else, and leaves it open. */
+    Probe(Brokers brokers, @Nullable LeaderLog only) {
         this.brokers = brokers;
+        this.only = only;
     }
 
     long startOffset(TopicPartition partition) {
-        return offset(partition, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+        return offset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
     }
 
     /** Where the oldest open transaction starts, or else the high watermark. */
     long stableOffset(TopicPartition partition) {
-        return offset(partition, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+        return offset(partition, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
     }
 
     End end(TopicPartition partition) {
-        var end = ask(partition, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
-        return new End(end.offset(), end.leaderEpoch().orElse(-1));
+        return ask(partition, LeaderLog::end);
     }
 
     /** Where the first record written since then is, or {@link Long#MAX_VALUE} if there is none. */
     long offsetSince(TopicPartition partition, long epochMillis) {
-        long offset = offset(partition, OffsetSpec.forTimestamp(epochMillis), IsolationLevel.READ_UNCOMMITTED);
+        long offset = offset(partition, epochMillis, IsolationLevel.READ_UNCOMMITTED);
         return offset < 0 ? Long.MAX_VALUE : offset;
     }
 
@@ -110,8 +114,8 @@ final class Probe implements AutoCloseable {
     Tail tail(TopicPartition partition, long endOffset) {
         return last(partition, endOffset).orElseGet(() -> {
             if (startOffset(partition) > 0) {
-                throw new KestrelException(
-                        "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
+                throw new KestrelException("ALARM: every message of " + partition.topic()
+                        + " has been deleted, so its tail is unknown; run kestrel repair-bus");
             }
             return new Tail(Position.START, Optional.empty());
         });
@@ -131,7 +135,7 @@ final class Probe implements AutoCloseable {
                     last.clear();
                     last.add(new Tail(
                             entry.last(),
-                            EpochHeader.read(record, brokers.settings().cluster())));
+                            BatchHeaders.epochOf(record, brokers.settings().cluster())));
                 }
                 return true;
             });
@@ -142,28 +146,23 @@ final class Probe implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** Visits records until the visitor returns false. An empty poll proves nothing; only the position does. */
+    /** Visits records until the visitor returns false. An empty page proves nothing; only the position does. */
     void scan(
             TopicPartition partition,
             long fromOffset,
             long endOffset,
             Predicate<ConsumerRecord<ByteBuffer, ByteBuffer>> visitor) {
-        if (consumer == null) {
-            // A fetch that waited at the end of the topic would hold up the next one.
-            consumer = brokers.consumer(0, FETCH_BYTES);
-        }
-        consumer.assign(List.of(partition));
-        consumer.seek(partition, fromOffset);
         long movedNs = System.nanoTime();
         for (long position = fromOffset; position < endOffset; ) {
-            for (var record : consumer.poll(POLL)) {
+            long asked = position;
+            LeaderLog.Page page = ask(partition, log -> log.read(asked));
+            for (var record : page.records()) {
                 if (record.offset() >= endOffset || !visitor.test(record)) {
                     return;
                 }
             }
-            long reached = consumer.position(partition);
-            if (reached > position) {
-                position = reached;
+            if (page.nextOffset() > position) {
+                position = page.nextOffset();
                 movedNs = System.nanoTime();
             } else if (System.nanoTime() - movedNs > KafkaSettings.STEP.toNanos()) {
                 throw new TimeoutException(partition.topic() + " cannot be read past offset " + position);
@@ -173,20 +172,36 @@ final class Probe implements AutoCloseable {
 
     @Override
     public void close() {
-        if (consumer != null) {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
-            consumer = null;
+        logs.values().forEach(LeaderLog::close);
+        logs.clear();
+    }
+
+    private long offset(TopicPartition partition, long timestamp, IsolationLevel isolation) {
+        return ask(partition, log -> log.offset(timestamp, isolation));
+    }
+
+    private <T> T ask(TopicPartition partition, Function<LeaderLog, T> question) {
+        if (only != null) {
+            return question.apply(only);
         }
-    }
-
-    private long offset(TopicPartition partition, OffsetSpec which, IsolationLevel isolation) {
-        return ask(partition, which, isolation).offset();
-    }
-
-    private ListOffsetsResult.ListOffsetsResultInfo ask(
-            TopicPartition partition, OffsetSpec which, IsolationLevel isolation) {
-        return Brokers.await(brokers.admin()
-                .listOffsets(Map.of(partition, which), new ListOffsetsOptions(isolation))
-                .partitionResult(partition));
+        Roster.Edition latest = brokers.edition();
+        if (!latest.equals(edition)) {
+            close();
+            edition = latest;
+        }
+        boolean wasConnected = logs.containsKey(partition);
+        LeaderLog log = logs.computeIfAbsent(
+                partition, absent -> new LeaderLog(brokers.settings(), new Topics(brokers).find(partition.topic())));
+        try {
+            return question.apply(log);
+        } catch (RuntimeException e) {
+            logs.remove(partition);
+            log.close();
+            if (wasConnected && e instanceof InvalidMetadataException) {
+                // The broker has closed an idle connection, or another leads by now.
+                return ask(partition, question);
+            }
+            throw e;
+        }
     }
 }

@@ -31,8 +31,8 @@ final class Publication {
     private volatile @Nullable Held held;
     private volatile long consumedId;
 
-    /** What Kafka holds, unless it has lost its tail. */
-    private record Held(Fence.Producer producer, Position tail, Probe.End end) {}
+    /** What Kafka holds, unless it has lost its tail. From {@code fencedOffset} on, this session wrote it. */
+    record Held(Fence.Producer producer, long fencedOffset, Position tail, Probe.End end) {}
 
     /** {@code consumedId} stands until Kafka has been asked. */
     Publication(Epoch epoch, Receiver.Session session, Executor loop, long consumedId) {
@@ -55,12 +55,8 @@ final class Publication {
         return held != null && !over;
     }
 
-    Probe.End end() {
-        return requireNonNull(held).end;
-    }
-
-    long brokerTimeMs() {
-        return requireNonNull(held).producer.brokerTimeMs();
+    Held held() {
+        return requireNonNull(held);
     }
 
     long consumedId() {
@@ -100,13 +96,13 @@ final class Publication {
     }
 
     void onFenced(Fence.Producer producer, Position tail, Probe.End end) {
-        held = new Held(producer, tail, end);
+        held = new Held(producer, end.offset(), tail, end);
         report();
     }
 
     void onHeld(Position tail, long endOffset, int messageBytes) {
         Held before = requireNonNull(held);
-        held = new Held(before.producer, tail, new Probe.End(endOffset, before.end.leaderEpoch()));
+        held = new Held(before.producer, before.fencedOffset, tail, new Probe.End(endOffset, before.end.leaderEpoch()));
         queuedBytes.addAndGet(-messageBytes);
         report();
     }

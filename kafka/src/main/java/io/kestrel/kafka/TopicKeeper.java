@@ -2,12 +2,14 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.RetriableException;
 
 /** A publisher's rounds beside its writing: how far consumers have come, and whether the topic is still sound. */
 final class TopicKeeper implements AutoCloseable {
@@ -20,18 +22,22 @@ final class TopicKeeper implements AutoCloseable {
     private final TopicPartition partition;
     private final Probe probe;
     private final Consumers consumers;
+    private final TopicWatch watch;
+    private final long keepMs;
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile List<String> notes = List.of();
     private volatile boolean tablesSound;
     private volatile boolean inspected;
     private long rounds;
 
-    TopicKeeper(Brokers brokers, String stream) {
+    TopicKeeper(Brokers brokers, String stream, Duration trimMargin) {
         this.brokers = brokers;
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
         this.probe = new Probe(brokers);
         this.consumers = new Consumers(brokers, probe);
+        this.watch = new TopicWatch(brokers, stream, probe);
+        this.keepMs = Math.max(brokers.settings().keepMs(), trimMargin.toMillis());
     }
 
     /** Throws a {@link KestrelException} if the session must end. */
@@ -52,8 +58,9 @@ final class TopicKeeper implements AutoCloseable {
         session.onConsumed(consumedId);
         if (sweep) {
             consumers.preserve(stream);
-            deleteBefore(consumedId, session);
+            deleteBefore(consumedId, session.held());
         }
+        watch.round(session, sweep);
     }
 
     /** Looks at the settings that do not stop the stream. For any thread. */
@@ -81,19 +88,24 @@ final class TopicKeeper implements AutoCloseable {
         return notes;
     }
 
+    Optional<String> fault() {
+        return watch.fault();
+    }
+
     @Override
     public void close() {
+        watch.close();
         consumers.close();
         probe.close();
     }
 
     /** An idle publisher would not otherwise notice a lost tail, and consumers would wait for the lost messages. */
     private void requireTail(Publication session) {
-        Probe.End reached = session.end();
+        Probe.End reached = session.held().end();
         Probe.End held;
         try {
             held = probe.end(partition);
-        } catch (TimeoutException away) {
+        } catch (RetriableException away) {
             throw new KestrelException(brokers.explain(away), away);
         }
         if (held.offset() < reached.offset()) {
@@ -105,17 +117,18 @@ final class TopicKeeper implements AutoCloseable {
         }
     }
 
-    /** Keeps message {@code consumedId} itself and the tail, so that the topic never loses its last message. */
-    private void deleteBefore(long consumedId, Publication session) {
+    /**
+     * Keeps message {@code consumedId} itself, and one that is older than the trim margin. A broker syncs where its log
+     * starts but not the log, so a power cut would empty a topic whose messages were all recent.
+     */
+    private void deleteBefore(long consumedId, Publication.Held held) {
         long startOffset = probe.startOffset(partition);
-        long youngOffset = probe.offsetSince(
-                partition,
-                Math.max(0, session.brokerTimeMs() - brokers.settings().keepMs()));
-        if (youngOffset <= startOffset) {
-            return;
-        }
-        long tailId = probe.tail(partition, session.end().offset()).position().id();
-        long keptId = Math.min(consumedId, tailId);
+        long youngOffset =
+                probe.offsetSince(partition, Math.max(0, held.producer().brokerTimeMs() - keepMs));
+        long oldId = probe.last(partition, Math.min(youngOffset, held.end().offset()))
+                .map(old -> old.position().id())
+                .orElse(0L);
+        long keptId = Math.min(consumedId, oldId);
         long keptOffset = keptId == 0 ? startOffset : Math.min(youngOffset, probe.offsetOf(partition, keptId));
         if (keptOffset > startOffset) {
             Brokers.await(brokers.admin()

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +34,7 @@ final class TopicReader implements AutoCloseable {
     private final Probe probe;
     private final Writer messages = new Writer();
     private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+    private Roster.@Nullable Edition edition;
     private Chain chain = Chain.after(0);
     private boolean placed;
     private long gapOffset = -1;
@@ -67,11 +67,12 @@ final class TopicReader implements AutoCloseable {
     @Nullable
     Block poll(Duration wait) {
         try {
+            KafkaConsumer<ByteBuffer, ByteBuffer> reading = consumer();
             if (!placed) {
-                consumer().seek(partition, probe.offsetOf(partition, chain.lastId() + 1));
+                reading.seek(partition, probe.offsetOf(partition, chain.lastId() + 1));
                 placed = true;
             }
-            return take(consumer().poll(wait));
+            return take(reading, wait);
         } catch (InvalidOffsetException | RetriableException e) {
             placed = false;
             LockSupport.parkNanos(wait.toNanos());
@@ -89,18 +90,22 @@ final class TopicReader implements AutoCloseable {
     }
 
     private KafkaConsumer<ByteBuffer, ByteBuffer> consumer() {
-        if (consumer == null) {
-            consumer = brokers.consumer(FETCH_WAIT_MS, FETCH_BYTES);
+        Roster.Edition latest = brokers.edition();
+        if (consumer == null || !latest.equals(edition)) {
+            close();
+            edition = latest;
+            placed = false;
+            consumer = brokers.consumer(latest, FETCH_WAIT_MS, FETCH_BYTES);
             consumer.assign(List.of(partition));
         }
         return consumer;
     }
 
-    private @Nullable Block take(ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+    private @Nullable Block take(KafkaConsumer<ByteBuffer, ByteBuffer> reading, Duration wait) {
         Entry first = null;
         Entry last = null;
         messages.clear();
-        for (var record : records) {
+        for (var record : reading.poll(wait)) {
             Entry entry = Entry.decode(record);
             if (entry == null || (last == null && entry.last().id() <= chain.lastId())) {
                 continue;
@@ -115,7 +120,7 @@ final class TopicReader implements AutoCloseable {
                 onGap(entry);
                 return null;
             } else {
-                consumer().seek(partition, entry.offset());
+                reading.seek(partition, entry.offset());
                 break;
             }
         }

@@ -5,17 +5,20 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /**
  * The order of steps that makes Kafka's fence follow our terms. Kafka obeys whoever fenced last, so a leader must fence,
  * <i>then</i> prove that it still leads, and only then read the tail. Any later leader is elected after that proof, and
  * so fences later. A stale node's late fence costs the leader one more session, and the stale node stops at the proof.
+ * The tail is read on the connection that the batches go by, since any other may lead to a broker that is out of date.
  * For one thread.
  */
-final class TopicWriter implements AutoCloseable {
+final class TopicWriter {
     /** A coordinator forgets a transactional ID that has not been used for a week. */
     private static final long RENEW_NS = TimeUnit.DAYS.toNanos(1);
 
@@ -24,63 +27,59 @@ final class TopicWriter implements AutoCloseable {
     private final Brokers brokers;
     private final String stream;
     private final TopicPartition partition;
-    private final Probe probe;
     private Optional<Epoch> latestSeen = Optional.empty();
 
     TopicWriter(Brokers brokers, String stream) {
         this.brokers = brokers;
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
-        this.probe = new Probe(brokers);
     }
 
     /** Gets ready for the next fence, without disturbing whoever publishes now. */
     void standBy() {
-        Topics.Topic topic = new Topics(brokers).checkStream(stream);
-        try (var link = new BrokerLink(brokers.settings(), topic.leader())) {
-            new Fence(brokers, topic, link, () -> false).coordinatorOf(topic.name());
+        try (LeaderLog log = connect()) {
+            new Fence(brokers, log, () -> false).coordinatorOf(partition.topic());
+            var probe = new Probe(brokers, log);
+            probe.last(partition, probe.stableOffset(partition));
         }
-        probe.tail(partition, probe.stableOffset(partition));
     }
 
     /** Publishes until the session is over. After an exception only the next session's tail tells what was written. */
     void publish(Publication session) throws InterruptedException {
         requireNotSuperseded(session.epoch());
-        Topics.Topic topic = new Topics(brokers).checkStream(stream);
-        try (var link = new BrokerLink(brokers.settings(), topic.leader())) {
-            var fence = new Fence(brokers, topic, link, session::isOver);
+        try (LeaderLog log = connect()) {
+            var fence = new Fence(brokers, log, session::isOver);
             Fence.Producer producer = fence.mark();
             if (!session.confirmLeadership()) {
                 return;
             }
-            fence.retireOthers(producer);
-            Probe.End end = probe.end(partition);
-            Probe.Tail tail = probe.tail(partition, end.offset());
+            Probe.End end = fence.seal(producer);
+            Probe.Tail tail = new Probe(brokers, log).tail(partition, end.offset());
             latestSeen = tail.epoch();
             requireNotSuperseded(session.epoch());
             session.onFenced(producer, tail.position(), end);
-            var appender = new Appender(
-                    brokers.settings(), link, topic, producer, session.epoch(), end.offset(), session::onHeld);
+            List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
+            var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
             appendAll(session, appender, tail.position(), producer.markedNs() + RENEW_NS);
         }
     }
 
     /**
-     * Writes a block that starts beyond the topic's tail, unless the topic has got that far. It takes the publisher's
-     * place to do so, so neither can write behind the other's back.
+     * Writes a block that starts beyond the topic's tail, or into an emptied topic, unless the topic has got that far. It
+     * takes the publisher's place to do so, so neither can write behind the other's back.
      */
     void appendAfterGap(Block block) {
-        Topics.Topic topic = new Topics(brokers).checkStream(stream);
-        try (var link = new BrokerLink(brokers.settings(), topic.leader())) {
-            var fence = new Fence(brokers, topic, link, () -> false);
+        try (LeaderLog log = connect()) {
+            var fence = new Fence(brokers, log, () -> false);
             Fence.Producer producer = fence.mark();
-            fence.retireOthers(producer);
-            long endOffset = probe.end(partition).offset();
-            Probe.Tail tail = probe.tail(partition, endOffset);
-            if (tail.position().id() < block.after().id()) {
-                Epoch epoch = tail.epoch().orElse(new Epoch(brokers.settings().cluster(), 0, 0));
+            long endOffset = fence.seal(producer).offset();
+            Optional<Probe.Tail> tail = new Probe(brokers, log).last(partition, endOffset);
+            if (tail.isEmpty() || tail.get().position().id() < block.after().id()) {
+                Epoch epoch = tail.flatMap(Probe.Tail::epoch)
+                        .orElse(new Epoch(brokers.settings().cluster(), 0, 0));
+                List<Header> headers = List.of(BatchHeaders.of(epoch), BatchHeaders.SKIP);
                 var appender = new Appender(
-                        brokers.settings(), link, topic, producer, epoch, endOffset, (held, offset, bytes) -> {});
+                        brokers.settings(), log, producer, headers, endOffset, (held, offset, bytes) -> {});
                 appender.add(block);
                 while (!appender.isIdle()) {
                     appender.poll();
@@ -89,9 +88,8 @@ final class TopicWriter implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        probe.close();
+    private LeaderLog connect() {
+        return new LeaderLog(brokers.settings(), new Topics(brokers).checkStream(stream));
     }
 
     /** No quorum tells the leaders of two generations apart, but the tail does. Remembering it stops a duel. */

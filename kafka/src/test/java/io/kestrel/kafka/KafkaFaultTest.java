@@ -17,7 +17,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartitionInfo;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -62,6 +61,20 @@ class KafkaFaultTest extends KafkaScenario {
     }
 
     @Test
+    void aFenceThatIsOvertakenBeforeItHasReadTheTailGivesNone() {
+        Leader slow = node(1, 1);
+        slow.hasQuorum = false;
+        slow.fence();
+        await(() -> slow.quorumRounds.get() > 0, () -> "the first fence");
+        publishAndStop(2, 100);
+
+        slow.loop.execute(slow.unconfirmed);
+
+        await(() -> slow.failures.toString().contains("overtaken"), slow.failures::toString);
+        assertThat(slow.fencedAt).isEmpty();
+    }
+
+    @Test
     void aClusterFromBeforeARestoreStopsAlthoughItHasAQuorum() {
         Leader restored = node(2, 1).fence();
         publish(restored, 1_000);
@@ -87,7 +100,7 @@ class KafkaFaultTest extends KafkaScenario {
         Leader leader = leader(1);
         publish(leader, 100);
 
-        SharedBrokers.RELAY.loseNextAnswer(ApiKeys.PRODUCE);
+        SharedBrokers.RELAY.loseNextBatchsAnswer();
         publish(leader, 200);
 
         assertThat(leader.failures).anyMatch(cause -> cause.contains("Timeout"));
@@ -100,7 +113,7 @@ class KafkaFaultTest extends KafkaScenario {
     void aBatchThatArrivesAfterTheNextFenceDoesNothing() {
         Leader leader = leader(1);
         publish(leader, 100);
-        Relay.Trap batch = SharedBrokers.RELAY.holdNext(ApiKeys.PRODUCE);
+        Relay.Trap batch = SharedBrokers.RELAY.holdNextBatch();
         leader.produceThrough(200);
         batch.awaitRequest();
         leader.close();
@@ -138,7 +151,8 @@ class KafkaFaultTest extends KafkaScenario {
 
         publish(leader, 200);
 
-        assertThat(leader.failures).anyMatch(cause -> cause.contains("records landed at"));
+        assertThat(leader.failures)
+                .anyMatch(cause -> cause.matches(".*(ALARM: 100 records landed at|another writer has moved).*"));
         readThrough(bus.read(STREAM, Chain.after(0)), 0, 200);
     }
 

@@ -92,19 +92,36 @@ class KafkaHazardTest extends KafkaScenario {
     }
 
     @Test
-    void aLeaderThatWakesBeforeTheMarkerArrivesIsInItsSuccessorsTail() {
+    void aLeaderThatWakesBeforeTheAnchorArrivesIsInItsSuccessorsTail() {
+        Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
+        Relay.Trap anchor = NETWORK.holdNext(ApiKeys.PRODUCE);
+        Leader next = leader(2);
+        anchor.awaitRequest();
+
+        assertThat(next.quorumRounds).hasValue(0);
+        batch.deliver();
+        anchor.deliver();
+
+        publish(next, 300);
+        assertThat(next.fencedAt).containsOnly(200L);
+        assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void aLeaderThatWakesBeforeTheMarkerArrivesIsRefusedAndTheCoordinatorIsNotTakenForStuck() {
         Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
         Relay.Trap marker = NETWORK.holdNext(ApiKeys.WRITE_TXN_MARKERS);
         Leader next = leader(2);
         marker.awaitRequest();
-        await(() -> !next.failures.isEmpty(), () -> "the successor to give up on this marker");
+        await(() -> next.failures.size() > 1, () -> "the successor to give up on this marker twice");
 
         assertThat(next.quorumRounds).hasValue(0);
         batch.deliver();
         marker.deliver();
 
         publish(next, 300);
-        assertThat(next.fencedAt).containsOnly(200L);
+        assertThat(next.fencedAt).containsOnly(100L);
+        assertThat(producers()).hasSize(1);
         assertTopicIsHistoryThrough(300);
     }
 
@@ -276,7 +293,7 @@ class KafkaHazardTest extends KafkaScenario {
     private Relay.Trap freezeWithABatchOnItsWay(long publishedId, long sentId) {
         Leader old = leader(1);
         publish(old, publishedId);
-        Relay.Trap batch = NETWORK.holdNext(ApiKeys.PRODUCE);
+        Relay.Trap batch = NETWORK.holdNextBatch();
         old.produceThrough(sentId);
         batch.awaitRequest();
         old.close();
@@ -287,12 +304,6 @@ class KafkaHazardTest extends KafkaScenario {
         return new AclBinding(
                 new ResourcePattern(type, name, pattern),
                 new AccessControlEntry("User:CLIENTS", "*", operation, AclPermissionType.ALLOW));
-    }
-
-    private void publishAndStop(long term, long id) {
-        try (Leader leader = leader(term)) {
-            publish(leader, id);
-        }
     }
 
     /** Keeps a partition's log as it is now. */

@@ -76,6 +76,12 @@ abstract class KafkaScenario {
         await(() -> leader.publishedId == id, () -> "ID " + id + " after " + leader.failures);
     }
 
+    void publishAndStop(long term, long id) {
+        try (Leader leader = leader(term)) {
+            publish(leader, id);
+        }
+    }
+
     void assertTopicIsHistoryThrough(long id) {
         assertThat(StockConsumer.readAll(kafka.bootstrap(), topic)).isEqualTo(HISTORY.at(id));
     }

@@ -26,6 +26,10 @@ final class Leader implements Receiver.Session, AutoCloseable {
     final KafkaEndpoints endpoints;
     volatile boolean hasQuorum = true;
     final AtomicInteger quorumRounds = new AtomicInteger();
+
+    /** What the latest quorum round would run. */
+    volatile Runnable unconfirmed = () -> {};
+
     volatile long publishedId;
     volatile long consumedId;
 
@@ -36,7 +40,11 @@ final class Leader implements Receiver.Session, AutoCloseable {
     private long sentId = -1;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
-        this.endpoints = new KafkaEndpoints(settings, Duration.ZERO, loop, event -> {});
+        this(settings, stream, history, generation, term, Duration.ZERO);
+    }
+
+    Leader(KafkaSettings settings, String stream, History history, long generation, long term, Duration trimMargin) {
+        this.endpoints = new KafkaEndpoints(settings, trimMargin, loop, event -> {});
         this.receiver = endpoints.receiver(stream);
         this.history = history;
         this.epoch = new Epoch(settings.cluster(), generation, term);
@@ -68,6 +76,10 @@ final class Leader implements Receiver.Session, AutoCloseable {
         return receiver.consumers();
     }
 
+    List<String> alarms() {
+        return receiver.alarms();
+    }
+
     List<String> notes() {
         return receiver.notes();
     }
@@ -96,6 +108,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
 
     @Override
     public void confirmLeadership(Runnable confirmed) {
+        unconfirmed = confirmed;
         quorumRounds.incrementAndGet();
         if (hasQuorum) {
             confirmed.run();

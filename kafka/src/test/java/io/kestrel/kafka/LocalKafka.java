@@ -36,6 +36,7 @@ public final class LocalKafka implements AutoCloseable {
     private final int count;
     private final Map<Integer, Process> running = new TreeMap<>();
     private final Map<String, String> environment = new HashMap<>();
+    private boolean ownController;
     private String heapFlags = "-Xmx1g";
 
     private LocalKafka(Path folder, int firstPort, int count) {
@@ -76,6 +77,27 @@ public final class LocalKafka implements AutoCloseable {
             start(broker);
         }
         awaitBrokers();
+    }
+
+    /** Call it first. The brokers are then no controllers, and reach this one through the relay. It takes two of their ports. */
+    void startControllerBehind(Relay relay) throws IOException {
+        ownController = true;
+        int controller = count + 1;
+        relay.forward(controllerPort(1), controllerPort(2));
+        Files.createDirectories(folder);
+        Files.writeString(
+                settingsFile(controller),
+                String.join(
+                        "\n",
+                        "process.roles=controller",
+                        "node.id=" + controller,
+                        "controller.quorum.voters=" + voters(),
+                        "listeners=CONTROLLER://127.0.0.1:" + controllerPort(2),
+                        "advertised.listeners=CONTROLLER://127.0.0.1:" + controllerPort(1),
+                        "controller.listener.names=CONTROLLER",
+                        "log.dirs=" + dataOf(controller),
+                        TUNED));
+        start(controller);
     }
 
     /** For each broker's next start. */
@@ -187,19 +209,24 @@ public final class LocalKafka implements AutoCloseable {
         return folder.resolve(broker + ".properties");
     }
 
+    private String voters() {
+        return ownController
+                ? (count + 1) + "@127.0.0.1:" + controllerPort(1)
+                : IntStream.rangeClosed(1, count)
+                        .mapToObj(voter -> voter + "@127.0.0.1:" + controllerPort(voter))
+                        .collect(Collectors.joining(","));
+    }
+
     private String settings(int broker, boolean relayed) {
-        String voters = IntStream.rangeClosed(1, count)
-                .mapToObj(voter -> voter + "@127.0.0.1:" + controllerPort(voter))
-                .collect(Collectors.joining(","));
         String peers = "PEERS://127.0.0.1:" + peerPort(broker);
         int replicas = Math.min(3, count);
         return String.join(
                 "\n",
-                "process.roles=broker,controller",
+                ownController ? "process.roles=broker" : "process.roles=broker,controller",
                 "node.id=" + broker,
-                "controller.quorum.voters=" + voters,
-                "listeners=CLIENTS://127.0.0.1:" + port(broker) + "," + peers + ",CONTROLLER://127.0.0.1:"
-                        + controllerPort(broker),
+                "controller.quorum.voters=" + voters(),
+                "listeners=CLIENTS://127.0.0.1:" + port(broker) + "," + peers
+                        + (ownController ? "" : ",CONTROLLER://127.0.0.1:" + controllerPort(broker)),
                 "advertised.listeners=CLIENTS://127.0.0.1:" + (relayed ? relayPort(broker) : port(broker)) + ","
                         + peers,
                 "listener.security.protocol.map=CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",

@@ -7,28 +7,31 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
-/** Stands between the test's clients and its brokers. It can be slow, delay one request, or lose one answer. */
+/** Stands between the test's clients and its brokers. It can be slow, delay one request, lose one answer, or hold up all that one broker sends. */
 final class Relay implements AutoCloseable {
     private static final int CHUNK_BYTES = 8 << 10;
 
     /** What is done to the next request of one kind. */
     static final class Trap {
-        private final ApiKeys kind;
+        private final Predicate<byte[]> catches;
         private final boolean losesAnswer;
         private final CompletableFuture<byte[]> caught = new CompletableFuture<>();
         private final CompletableFuture<Void> released = new CompletableFuture<>();
         private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
 
-        private Trap(ApiKeys kind, boolean losesAnswer) {
-            this.kind = kind;
+        private Trap(Predicate<byte[]> catches, boolean losesAnswer) {
+            this.catches = catches;
             this.losesAnswer = losesAnswer;
         }
 
@@ -45,6 +48,7 @@ final class Relay implements AutoCloseable {
 
     volatile long bytesPerSecond = Long.MAX_VALUE;
 
+    private volatile int silenced;
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final AtomicReference<@Nullable Trap> armed = new AtomicReference<>();
 
@@ -60,18 +64,24 @@ final class Relay implements AutoCloseable {
     }
 
     Trap holdNext(ApiKeys kind) {
-        var trap = new Trap(kind, false);
-        armed.set(trap);
-        return trap;
+        return arm(new Trap(request -> ByteBuffer.wrap(request).getShort(Integer.BYTES) == kind.id, false));
     }
 
-    void loseNextAnswer(ApiKeys kind) {
-        var trap = new Trap(kind, true);
-        trap.released.complete(null);
-        armed.set(trap);
+    Trap holdNextBatch() {
+        return arm(new Trap(Relay::isBatch, false));
+    }
+
+    void loseNextBatchsAnswer() {
+        arm(new Trap(Relay::isBatch, true)).released.complete(null);
+    }
+
+    /** For a relay before the controller, to which a broker's client IDs end in its number. */
+    void silence(int broker) {
+        silenced = broker;
     }
 
     void reset() {
+        silenced = 0;
         armed.set(null);
         bytesPerSecond = Long.MAX_VALUE;
     }
@@ -91,19 +101,40 @@ final class Relay implements AutoCloseable {
         }
     }
 
+    private Trap arm(Trap trap) {
+        armed.set(trap);
+        return trap;
+    }
+
+    /** Of a stream's messages, and not an anchor or a row of a table. */
+    private static boolean isBatch(byte[] request) {
+        return new String(request, StandardCharsets.ISO_8859_1).contains("kestrel-epoch");
+    }
+
+    private boolean isSilenced(byte[] request) {
+        int broker = silenced;
+        return broker > 0
+                && RequestHeader.parse(ByteBuffer.wrap(request).position(Integer.BYTES))
+                        .clientId()
+                        .endsWith(Integer.toString(broker));
+    }
+
     private void serve(Socket client, int port) throws IOException {
-        var sprung = new CompletableFuture<Trap>();
+        var sprung = new AtomicReference<@Nullable Trap>();
+        var closed = new CompletableFuture<Void>();
         try (client;
                 Socket broker = connect(port)) {
             client.setTcpNoDelay(true);
-            spawn(() -> passAnswers(broker, client, sprung));
+            spawn(() -> passAnswers(broker, client, sprung, closed));
             while (true) {
                 byte[] request = readFrame(client);
+                while (isSilenced(request)) {
+                    LockSupport.parkNanos(10_000_000);
+                }
                 Trap trap = armed.get();
-                if (trap != null
-                        && ByteBuffer.wrap(request).getShort(Integer.BYTES) == trap.kind.id
-                        && armed.compareAndSet(trap, null)) {
-                    sprung.complete(trap);
+                if (trap != null && trap.catches.test(request) && armed.compareAndSet(trap, null)) {
+                    sprung.set(trap);
+                    var unused = closed.thenRun(() -> trap.answered.complete(false));
                     trap.caught.complete(request);
                     trap.released.join();
                     broker.getOutputStream().write(request);
@@ -115,11 +146,13 @@ final class Relay implements AutoCloseable {
         }
     }
 
-    private static void passAnswers(Socket broker, Socket client, CompletableFuture<Trap> sprung) throws IOException {
+    private static void passAnswers(
+            Socket broker, Socket client, AtomicReference<@Nullable Trap> sprung, CompletableFuture<Void> closed)
+            throws IOException {
         try (client) {
             while (true) {
                 byte[] answer = readFrame(broker);
-                Trap trap = sprung.getNow(null);
+                Trap trap = sprung.get();
                 if (trap != null) {
                     trap.answered.complete(true);
                 }
@@ -128,7 +161,7 @@ final class Relay implements AutoCloseable {
                 }
             }
         } finally {
-            var unused = sprung.thenAccept(trap -> trap.answered.complete(false));
+            closed.complete(null);
         }
     }
 

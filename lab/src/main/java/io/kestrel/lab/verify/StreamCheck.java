@@ -6,6 +6,8 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.kafka.TopicAudit;
 import io.kestrel.lab.Threads;
 import io.kestrel.lab.Together;
 import io.kestrel.lab.check.BrokenPromiseException;
@@ -48,7 +50,8 @@ final class StreamCheck {
         List<Read> reads = new ArrayList<>();
         holders.forEach(holder -> reads.add(() -> readFrom(holder)));
         if (published && !cluster.isAwaitingFirstMessage(stream, lastId)) {
-            reads.add(this::readFromBus);
+            Position unbrokenAfter = cluster.bus() instanceof KafkaBus kafka ? audit(kafka) : Position.START;
+            reads.add(() -> readFromBus(unbrokenAfter));
         }
         List<Copy> copies = new ArrayList<>(Together.all(reads.stream().map(read -> () -> despiteTrims(read))));
         long read = copies.stream().mapToLong(Copy::messagesRead).sum();
@@ -92,11 +95,21 @@ final class StreamCheck {
                 .orElseThrow(() -> new KestrelException("a node no longer holds " + stream));
     }
 
-    private Copy readFromBus() {
+    /** A topic may still hold messages from before a repair or a restore. Returns where it last skipped IDs. */
+    private Position audit(KafkaBus kafka) {
+        TopicAudit audit = kafka.audit(stream, TIMEOUT);
+        audit.fault().ifPresent(fault -> {
+            throw new BrokenPromiseException(fault);
+        });
+        return audit.runStart().orElse(Position.START);
+    }
+
+    private Copy readFromBus(Position unbrokenAfter) {
         Position trimmed =
                 cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).trimmed();
-        Copy copy = new Copy("the bus", trimmed, lastId);
-        try (StreamReader reader = cluster.bus().read(stream, Chain.after(trimmed))) {
+        Position start = trimmed.id() < unbrokenAfter.id() ? unbrokenAfter : trimmed;
+        Copy copy = new Copy("the bus", start, lastId);
+        try (StreamReader reader = cluster.bus().read(stream, Chain.after(start))) {
             while (!copy.isRead()) {
                 Block block = reader.poll(TIMEOUT);
                 if (block == null) {

@@ -17,7 +17,9 @@ import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -52,17 +54,26 @@ public final class BusRepair {
     /** Repairs every stream that it can, and then fails if any is left. */
     public void run() throws IOException {
         Setup.registerConsumers(cluster);
-        List<String> failures = new ArrayList<>();
-        for (String stream : cluster.config().publishedStreams()) {
-            try {
-                repair(stream);
-            } catch (KestrelException e) {
-                failures.add(stream + ": " + e.getMessage());
+        Map<String, String> failures = new LinkedHashMap<>();
+        // Reading a whole topic can take long, so no stream's repair waits for that.
+        for (Step step : List.<Step>of(this::repair, this::vouchFor)) {
+            for (String stream : cluster.config().publishedStreams()) {
+                try {
+                    if (!failures.containsKey(stream)) {
+                        step.takeFor(stream);
+                    }
+                } catch (KestrelException e) {
+                    failures.put(stream, stream + ": " + e.getMessage());
+                }
             }
         }
         if (!failures.isEmpty()) {
-            throw new KestrelException(String.join("\n", failures));
+            throw new KestrelException(String.join("\n", failures.values()));
         }
+    }
+
+    private interface Step {
+        void takeFor(String stream) throws IOException;
     }
 
     private void repair(String stream) throws IOException {
@@ -86,12 +97,26 @@ public final class BusRepair {
             }
             report.accept(stream + ": the bus has skipped "
                     + Wiring.range(bus.tail().id(), own.trimmed().id()));
+        } else if (cluster.bus() instanceof KafkaBus kafka && kafka.isEmptied(stream, TIMEOUT)) {
+            skipOnKafka(kafka, sender, own);
+            report.accept(stream + ": the emptied topic starts again at ID 1");
         }
         if (!Await.until(TIMEOUT, () -> stuck(stream).isEmpty())) {
             throw new KestrelException("still stuck: " + stuck(stream));
         }
+    }
+
+    private void vouchFor(String stream) {
+        if (cluster.bus() instanceof KafkaBus kafka) {
+            kafka.audit(stream, TIMEOUT).fault().ifPresent(fault -> {
+                throw new KestrelException(fault + ". No record can be taken out of a topic: wait until it is"
+                        + " trimmed past them, or delete the topic and run this again");
+            });
+        }
         report.accept(stream + " is flowing, and is kept for "
-                + bus.consumers().stream().map(BusCall.Cursor::consumer).toList());
+                + cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).consumers().stream()
+                        .map(BusCall.Cursor::consumer)
+                        .toList());
     }
 
     private void skipOnBuiltIn(Positions.Output own, List<BusCall.Cursor> consumers) throws IOException {

@@ -7,12 +7,21 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** Who published a batch: a header on its last record, so that values never depend on who leads. */
-final class EpochHeader {
+/** The headers on a batch's last record: who published it, so that values never depend on who leads, and a repair's mark. */
+final class BatchHeaders {
+    /** An operator has had the IDs before this message skipped. */
+    static final Header SKIP = new RecordHeader("kestrel-skip", new byte[0]);
+
     private static final String KEY = "kestrel-epoch";
     private static final int BYTES = 2 * Long.BYTES;
 
-    private EpochHeader() {}
+    private BatchHeaders() {}
+
+    /** A repair of release 0.2.0 has no such header, but names no generation if the topic was empty. */
+    static boolean isSkip(ConsumerRecord<?, ?> record) {
+        return record.headers().lastHeader(SKIP.key()) != null
+                || epochOf(record, "").filter(epoch -> epoch.generation() == 0).isPresent();
+    }
 
     static Header of(Epoch epoch) {
         return new RecordHeader(
@@ -23,7 +32,7 @@ final class EpochHeader {
                         .array());
     }
 
-    static Optional<Epoch> read(ConsumerRecord<?, ?> record, String cluster) {
+    static Optional<Epoch> epochOf(ConsumerRecord<?, ?> record, String cluster) {
         return Optional.ofNullable(record.headers().lastHeader(KEY))
                 .map(Header::value)
                 .filter(value -> value.length == BYTES)

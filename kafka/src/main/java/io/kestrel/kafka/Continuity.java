@@ -1,0 +1,63 @@
+package io.kestrel.kafka;
+
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Position;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Follows every record of a topic, as a stock consumer gets them, and finds those that break the chain of IDs. */
+final class Continuity {
+    private @Nullable Position last;
+    private @Nullable Position runStart;
+
+    /** {@code last} is null if what came before has been deleted. */
+    Continuity(@Nullable Position last) {
+        this.last = last;
+    }
+
+    /** For a reader who starts at the first offset that the topic still has. */
+    static Continuity from(long startOffset) {
+        return new Continuity(startOffset == 0 ? Position.START : null);
+    }
+
+    /** The highest message so far. */
+    Optional<Position> last() {
+        return Optional.ofNullable(last);
+    }
+
+    /** What the first message follows, or the first after the last gap. */
+    Optional<Position> runStart() {
+        return Optional.ofNullable(runStart);
+    }
+
+    /** Says what is wrong with the record, if anything. A restore and a repair skip IDs on purpose. */
+    Optional<String> add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        Entry entry = Entry.decode(record);
+        if (entry == null) {
+            return fault(record, "has a record that Kestrel did not write");
+        }
+        Position before = last == null ? entry.after() : last;
+        long afterId = entry.after().id();
+        if (afterId < before.id()) {
+            return fault(record, "repeats ID " + entry.last().id());
+        }
+        last = entry.last();
+        if (runStart == null || afterId > before.id()) {
+            runStart = entry.after();
+        }
+        if (afterId == before.id()) {
+            return entry.after().equals(before)
+                    ? Optional.empty()
+                    : fault(record, "goes on from other content than it has for ID " + afterId);
+        }
+        return Generations.isStart(afterId) || BatchHeaders.isSkip(record)
+                ? Optional.empty()
+                : fault(record, "lacks IDs " + (before.id() + 1) + " to " + afterId);
+    }
+
+    private static Optional<String> fault(ConsumerRecord<?, ?> record, String what) {
+        return Optional.of(record.topic() + " " + what + ", at offset " + record.offset());
+    }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * A topic as one broker holds it in one spell as its leader, on one connection. Every read names that leader epoch, and
+ * a broker cuts its log only as a follower. So all answers are of one log, which has only grown. For one thread.
+ */
+final class LeaderLog implements AutoCloseable {
+    private static final int FETCH_WAIT_MS = 50;
+    private static final int FETCH_BYTES = 64 << 10;
+
+    /** The committed records of one fetch, and where the next should start. */
+    record Page(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {}
+
+    private final Topics.Topic topic;
+    private final BrokerLink link;
+    private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+
+    LeaderLog(KafkaSettings settings, Topics.Topic topic) {
+        this.topic = topic;
+        this.link = new BrokerLink(settings, topic.leader());
+        try {
+            leaderEpoch = ask(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED)
+                    .leaderEpoch();
+        } catch (RuntimeException e) {
+            link.close();
+            throw e;
+        }
+    }
+
+    Topics.Topic topic() {
+        return topic;
+    }
+
+    BrokerLink link() {
+        return link;
+    }
+
+    /** Throws if the broker's spell as leader is over. */
+    Probe.End end() {
+        return new Probe.End(offset(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED), leaderEpoch);
+    }
+
+    /** {@code timestamp} is as in {@link ListOffsetsRequest}. Negative if there is no such offset. */
+    long offset(long timestamp, IsolationLevel isolation) {
+        return ask(timestamp, isolation).offset();
+    }
+
+    /** Waits a moment if nothing from that offset on is committed yet. */
+    Page read(long fromOffset) {
+        FetchResponseData.PartitionData fetched = fetch(fromOffset);
+        List<FetchResponseData.AbortedTransaction> toCome =
+                new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+        Set<Long> aborting = new HashSet<>();
+        List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
+        long nextOffset = fromOffset;
+        for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+            batch.ensureValid();
+            var begun = toCome.stream()
+                    .filter(aborted -> aborted.firstOffset() <= batch.lastOffset())
+                    .toList();
+            begun.forEach(aborted -> aborting.add(aborted.producerId()));
+            toCome.removeAll(begun);
+            if (batch.isControlBatch()) {
+                aborting.remove(batch.producerId());
+            } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
+                for (Record record : batch) {
+                    if (record.offset() >= fromOffset) {
+                        records.add(asConsumed(record));
+                    }
+                }
+            }
+            nextOffset = batch.nextOffset();
+        }
+        return new Page(records, nextOffset);
+    }
+
+    @Override
+    public void close() {
+        link.close();
+    }
+
+    private ConsumerRecord<ByteBuffer, ByteBuffer> asConsumed(Record record) {
+        var consumed = new ConsumerRecord<>(topic.name(), 0, record.offset(), record.key(), record.value());
+        List.of(record.headers()).forEach(consumed.headers()::add);
+        return consumed;
+    }
+
+    private ListOffsetsResponseData.ListOffsetsPartitionResponse ask(long timestamp, IsolationLevel isolation) {
+        var wanted = new ListOffsetsRequestData.ListOffsetsTopic()
+                .setName(topic.name())
+                .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition()
+                        .setCurrentLeaderEpoch(leaderEpoch)
+                        .setTimestamp(timestamp)));
+        var request = ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(List.of(wanted));
+        var answer = link.call(request, ListOffsetsResponse.class)
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
+        Errors.forCode(answer.errorCode()).maybeThrow();
+        return answer;
+    }
+
+    private FetchResponseData.PartitionData fetch(long fromOffset) {
+        var request = new FetchRequestData()
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                .setMaxWaitMs(FETCH_WAIT_MS)
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopic(topic.name())
+                        .setTopicId(topic.id())
+                        .setPartitions(List.of(new FetchRequestData.FetchPartition()
+                                .setCurrentLeaderEpoch(leaderEpoch)
+                                .setFetchOffset(fromOffset)
+                                .setPartitionMaxBytes(FETCH_BYTES)))));
+        FetchResponse answer = link.call(new FetchRequest.SimpleBuilder(request), FetchResponse.class);
+        answer.error().maybeThrow();
+        if (answer.data().responses().isEmpty()) {
+            // So a broker answers a client that is over its quota.
+            return new FetchResponseData.PartitionData();
+        }
+        var fetched = answer.data().responses().get(0).partitions().get(0);
+        if (fetched.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+            throw new OffsetOutOfRangeException(Map.of(topic.partition(), fromOffset));
+        }
+        Errors.forCode(fetched.errorCode()).maybeThrow();
+        return fetched;
+    }
+}

@@ -1,0 +1,139 @@
+package io.kestrel.kafka;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Which brokers Kafka still counts as live. One that has lost its controller goes on answering as it last knew, and a
+ * client that is connected to it has no reason to ask another. So this asks them all, and believes a list that most of
+ * the brokers on it give. Only progress rests on it.
+ */
+final class Roster implements AutoCloseable {
+    private static final long ASK_MS = 250;
+
+    /** Where new clients start. A client that started from an earlier edition may be talking to a dropped broker. */
+    record Edition(int number, String servers) {}
+
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient client;
+    private final List<Node> bootstrap;
+    private final Map<Node, Set<Node>> lists = new HashMap<>();
+    private final Set<Node> asked = new HashSet<>();
+    private final CompletableFuture<Boolean> firstRound = new CompletableFuture<>();
+    private Set<Node> live = Set.of();
+    private volatile Edition edition;
+    private volatile boolean closed;
+
+    Roster(KafkaSettings settings) {
+        this.bootstrap = settings.bootstrapNodes();
+        this.client = BrokerLink.client(settings, metrics, List.of());
+        this.edition = new Edition(0, settings.bootstrap());
+        var unused = firstRound.completeOnTimeout(false, KafkaSettings.STEP.toMillis(), TimeUnit.MILLISECONDS);
+        Brokers.daemon("roster", this::run).start();
+    }
+
+    /** At first it waits a moment for the brokers to agree. */
+    Edition edition() {
+        Brokers.await(firstRound);
+        return edition;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        firstRound.complete(false);
+    }
+
+    private void run() {
+        try (metrics;
+                client) {
+            for (long roundMs = Time.SYSTEM.hiResClockMs(); !closed; ) {
+                long nowMs = Time.SYSTEM.hiResClockMs();
+                if (nowMs - roundMs >= ASK_MS) {
+                    roundMs = nowMs;
+                    asked.clear();
+                }
+                whomToAsk().forEach(this::ask);
+                client.poll(roundMs + ASK_MS - nowMs, Time.SYSTEM.milliseconds());
+                agree();
+            }
+        }
+    }
+
+    /** The configured addresses only lead to the brokers, and have no say. */
+    private Set<Node> whomToAsk() {
+        Set<Node> nodes = new HashSet<>(live);
+        lists.values().forEach(nodes::addAll);
+        if (bootstrap.containsAll(lists.keySet())) {
+            nodes.addAll(bootstrap);
+        } else {
+            bootstrap.forEach(address -> client.close(address.idString()));
+        }
+        lists.keySet().retainAll(nodes);
+        return nodes;
+    }
+
+    private void ask(Node broker) {
+        long nowMs = Time.SYSTEM.milliseconds();
+        if (client.connectionFailed(broker)) {
+            lists.remove(broker);
+        }
+        if (client.ready(broker, nowMs) && !client.hasInFlightRequests(broker.idString()) && asked.add(broker)) {
+            client.send(
+                    client.newClientRequest(
+                            broker.idString(),
+                            new MetadataRequest.Builder(List.of(), false),
+                            nowMs,
+                            true,
+                            (int) KafkaSettings.STEP.toMillis(),
+                            answer -> onAnswer(broker, answer)),
+                    nowMs);
+        }
+    }
+
+    private void onAnswer(Node broker, ClientResponse answer) {
+        if (answer.responseBody() instanceof MetadataResponse metadata) {
+            lists.put(broker, Set.copyOf(metadata.brokers()));
+        }
+    }
+
+    private void agree() {
+        List<Set<Node>> votes = lists.entrySet().stream()
+                .filter(list -> list.getValue().contains(list.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        votes.stream()
+                .filter(list -> 2 * Collections.frequency(votes, list) > list.size())
+                .max(Comparator.comparingInt(list -> Collections.frequency(votes, list)))
+                .ifPresent(this::adopt);
+    }
+
+    /** Clients hear of a new broker by themselves. */
+    private void adopt(Set<Node> agreed) {
+        if (live.isEmpty() || !agreed.containsAll(live)) {
+            edition = new Edition(
+                    edition.number() + 1,
+                    agreed.stream()
+                            .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                            .collect(Collectors.joining(",")));
+        }
+        live = agreed;
+        firstRound.complete(true);
+    }
+}

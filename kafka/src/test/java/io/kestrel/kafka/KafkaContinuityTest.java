@@ -1,0 +1,141 @@
+package io.kestrel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.BusCall;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Whatever breaks a topic's chain is seen, by an audit and by every publisher. */
+@ExtendWith(KafkaScenario.SharedBrokers.class)
+class KafkaContinuityTest extends KafkaScenario {
+    KafkaContinuityTest() {
+        super(SharedBrokers.kafka);
+    }
+
+    @Test
+    void repeatsFarFromTheTailAreAnAlarmOfEveryLaterLeaderUntilTheyAreTrimmed() {
+        publishAndStop(1, 60_000);
+        Stranger.write(kafka.bootstrap(), topic, HISTORY.block(59_990, 60_000));
+        String fault = topic + " repeats ID 59991, at offset ";
+
+        for (int term = 2; term <= 3; term++) {
+            try (Leader leader = leader(term)) {
+                publish(leader, 40_000L * term);
+                awaitAlarm(leader, fault);
+            }
+        }
+        assertThat(bus.audit(STREAM, TIMEOUT).fault().orElseThrow())
+                .startsWith(fault)
+                .endsWith("10 records are out of place");
+
+        Leader last = leader(4);
+        awaitAlarm(last, fault);
+        bus.call(new BusCall.Register(STREAM, "only"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "only", 70_000), TIMEOUT);
+        await(() -> last.alarms().isEmpty(), () -> "the alarm to end");
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+    }
+
+    @Test
+    void aGapThatAppearsBehindAnIdleLeaderIsAnAlarm() {
+        Leader leader = leader(1);
+        publish(leader, 100);
+
+        Stranger.write(kafka.bootstrap(), topic, HISTORY.block(102, 105));
+
+        awaitAlarm(leader, topic + " lacks IDs 101 to 102");
+        assertThat(bus.audit(STREAM, TIMEOUT).fault().orElseThrow()).contains("lacks IDs 101 to 102");
+    }
+
+    @Test
+    void aTopicThatStartsLateOrChangesItsHistoryIsNotSound() {
+        Stranger.write(kafka.bootstrap(), topic, HISTORY.block(5, 10));
+        Stranger.write(kafka.bootstrap(), topic, new History(8, 11).block(10, 11));
+
+        assertThat(bus.audit(STREAM, TIMEOUT).fault().orElseThrow())
+                .contains("lacks IDs 1 to 5")
+                .endsWith("2 records are out of place");
+    }
+
+    @Test
+    void fencesAndARepairsSkipAreNoFault() {
+        publishAndStop(1, 100);
+        publishAndStop(2, 200);
+        bus.resumeAt(STREAM, HISTORY.block(500, 501), TIMEOUT);
+        publishAndStop(3, 600);
+
+        assertThat(bus.audit(STREAM, TIMEOUT))
+                .isEqualTo(new TopicAudit(Optional.empty(), Optional.of(HISTORY.at(500))));
+    }
+
+    @Test
+    void aConsumerThatReadsAbortedRecordsPassesOverAnchorsByTheirId() {
+        publishAndStop(1, 2);
+        publishAndStop(2, 3);
+
+        List<Long> ids = new ArrayList<>();
+        try (var consumer = StockConsumer.open(kafka.bootstrap(), Map.of("isolation.level", "read_uncommitted"))) {
+            consumer.assign(List.of(settings.partition(STREAM)));
+            while (!ids.contains(3L)) {
+                consumer.poll(TIMEOUT)
+                        .forEach(record ->
+                                ids.add(ByteBuffer.wrap(record.value()).getLong(13)));
+            }
+        }
+        assertThat(ids).contains(0L).filteredOn(id -> id > 0).containsExactly(1L, 2L, 3L);
+    }
+
+    /** With sweeps five seconds apart, the first deletion comes when only the first hundred are older than the margin. */
+    @Test
+    void aMessageFromBeforeTheTrimMarginStaysHoweverLittleIsToBeKept() {
+        Duration margin = Duration.ofSeconds(8);
+        bus.call(new BusCall.Register(STREAM, "only"), TIMEOUT);
+        try (Leader leader = new Leader(settings, STREAM, HISTORY, 1, 1, margin).fence()) {
+            Instant first = Instant.now();
+            publish(leader, 100);
+            bus.call(new BusCall.Commit(STREAM, "only", 100), TIMEOUT);
+            await(() -> Instant.now().isAfter(first.plusSeconds(6)), () -> "a later time");
+            Instant second = Instant.now();
+            publish(leader, 200);
+            bus.call(new BusCall.Commit(STREAM, "only", 200), TIMEOUT);
+
+            await(() -> trimmedId() > 0, () -> "deletion");
+
+            Instant oldestKept = trimmedId() < 100 ? first : second;
+            assertThat(Duration.between(oldestKept, Instant.now())).isGreaterThan(margin);
+        }
+    }
+
+    @Test
+    void anEmptiedTopicGoesOnAfterARepair() {
+        publishAndStop(1, 100);
+        assertThat(bus.isEmptied(STREAM, TIMEOUT)).isFalse();
+        Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(-1)))
+                .all());
+        Leader next = leader(2);
+        await(() -> next.failures.toString().contains("run kestrel repair-bus"), next.failures::toString);
+        assertThat(bus.isEmptied(STREAM, TIMEOUT)).isTrue();
+
+        bus.resumeAt(STREAM, HISTORY.block(0, 1), TIMEOUT);
+
+        publish(next, 200);
+        assertTopicIsHistoryThrough(200);
+    }
+
+    private long trimmedId() {
+        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id();
+    }
+
+    private static void awaitAlarm(Leader leader, String start) {
+        await(() -> leader.alarms().stream().anyMatch(alarm -> alarm.startsWith(start)), () -> start);
+    }
+}

@@ -1,0 +1,44 @@
+package io.kestrel.kafka;
+
+import io.kestrel.protocol.Block;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+
+/** Writes to a topic past every fence, which leaves what a misplaced batch would. */
+public final class Stranger {
+    private Stranger() {}
+
+    /** Writes the topic's first record again. */
+    public static void repeatFirst(String bootstrap, String topic) {
+        try (var consumer = StockConsumer.open(bootstrap, Map.of());
+                var producer = open(bootstrap)) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            byte[] first =
+                    consumer.poll(Duration.ofMinutes(1)).iterator().next().value();
+            Brokers.await(producer.send(new ProducerRecord<>(topic, first)));
+        }
+    }
+
+    static void write(String bootstrap, String topic, Block block) {
+        var entries = new Entry.Encoder();
+        entries.add(block);
+        try (var producer = open(bootstrap)) {
+            while (entries.hasNext()) {
+                Brokers.await(producer.send(new ProducerRecord<>(topic, Utils.toArray(entries.next()))));
+            }
+        }
+    }
+
+    private static KafkaProducer<byte[], byte[]> open(String bootstrap) {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", bootstrap, "linger.ms", 0),
+                new ByteArraySerializer(),
+                new ByteArraySerializer());
+    }
+}
