@@ -1,12 +1,16 @@
 /*
- * Publishing to Kafka with idempotent batches, under a producer ID and epoch that an empty transaction has marked in the
- * partition. Each process is one session of some leader, who never learns that it is deposed. Kafka loses power, loses
- * its transaction log alone, forgets producers and runs out of epochs. Nothing that is written can be taken back.
+ * Publishing to Kafka with idempotent batches, under a producer ID and epoch that an aborted transaction has marked in
+ * the partition. Each process is one session of some leader, who never learns that it is deposed. Kafka loses power, cuts
+ * its log under open connections, loses its transaction log alone, forgets producers and runs out of epochs. Nothing that
+ * is written can be taken back.
  */
 #define ROOM 7
+#ifndef OLDEST
+#define OLDEST 1
+#endif
 #define RETIRED (EPOCHS + 1)    /* no session publishes under this epoch, and the next request gets a new producer ID */
 
-typedef Record { byte producer, epoch, id, sequence }   /* ID 0 is a marker */
+typedef Record { byte producer, epoch, id, sequence }   /* ID 0 is a marker, and its sequence is 1 behind an anchor */
 Record log[ROOM];
 byte length;
 byte remembered;                 /* the broker has forgotten the producers of the records before this one */
@@ -14,8 +18,12 @@ byte remembered;                 /* the broker has forgotten the producers of th
 byte producer = 1, epoch;        /* the coordinator's */
 bit marking;                     /* it has a marker on its way, and serves nobody meanwhile */
 
+#ifdef SECOND_CONNECTION
+byte staleTail;                  /* what a broker that has lost its controller still answers */
+#endif
 byte term = 1, successor, faults, begun;
 byte connected;                  /* the set of sessions whose connections are open */
+byte outdated;                   /* those that connected before the broker last cut its log */
 bit consecutive = 1, deposedLeaderIsRefused = 1, notReached = 1;
 #ifdef LEAN   /* Keeps scratch variables out of the state, which a breadth-first search does not allow. */
 hidden
@@ -28,7 +36,7 @@ inline look(who) {
     for (i : 0 .. ROOM - 1) {
         if
         :: i < length && i >= remembered && log[i].producer == who ->
-            next = (log[i].id > 0 -> log[i].sequence + 1 : (log[i].epoch > known -> 0 : next));
+            next = (log[i].id > 0 -> log[i].sequence + 1 : (log[i].epoch > known -> log[i].sequence : next));
             known = log[i].epoch
         :: else
         fi;
@@ -40,6 +48,12 @@ inline write(who, itsEpoch, itsId, itsSequence) {
     log[length].producer = who; log[length].epoch = itsEpoch; log[length].id = itsId; log[length].sequence = itsSequence;
     length++
 }
+
+#ifdef NO_ANCHOR
+#define FIRST_SEQUENCE 0
+#else
+#define FIRST_SEQUENCE 1
+#endif
 
 #define CONNECT 0
 #define INIT 1
@@ -55,6 +69,7 @@ inline write(who, itsEpoch, itsId, itsSequence) {
 #else
 #define open ((connected >> _pid) & 1)
 #endif
+#define sameLeaderEpoch (!((outdated >> _pid) & 1))
 
 active [SESSIONS] proctype Session() {
     byte phase, myTerm, me, myEpoch, cursor, sequence, other;
@@ -107,9 +122,15 @@ active [SESSIONS] proctype Session() {
         other = (phase == READ -> 0 : other + 1)
     }
     :: d_step {
-        phase == READ ->
-        look(me); cursor = tail; phase = PUBLISH;
-        successor = (myTerm > successor -> myTerm : successor);
+        phase == READ && sameLeaderEpoch ->
+        look(me); cursor = tail; sequence = FIRST_SEQUENCE; phase = PUBLISH;
+#if !defined(OVERTAKEN) && !defined(EARLY_TAIL)
+        phase = (known == myEpoch -> PUBLISH : OVER);
+#endif
+#ifdef SECOND_CONNECTION
+        cursor = (staleTail > 0 -> staleTail : tail);
+#endif
+        successor = (phase == PUBLISH && myTerm > successor -> myTerm : successor);
         printf("session %d reads the tail %d\n", _pid, cursor)
     }
     /* A batch arrives. It may have been sent at any time since the last, and the next may follow a refused one. */
@@ -121,11 +142,13 @@ active [SESSIONS] proctype Session() {
             printf("the partition takes ID %d from session %d\n", cursor, _pid);
             consecutive = cursor == tail + 1;
             assert(consecutive);
+#ifndef CUT_LOG   /* A cut can take the successor's fence. The last leader may then add what its successor would. */
             deposedLeaderIsRefused = myTerm >= successor;
             assert(deposedLeaderIsRefused);
+#endif
             write(me, myEpoch, cursor, sequence);
 #ifdef PROBE_NEW_PRODUCER
-            notReached = me == 1 || sequence > 0 || cursor == 1;
+            notReached = me == 1 || sequence > FIRST_SEQUENCE || cursor == 1;
             assert(notReached)
 #endif
         :: else
@@ -142,7 +165,7 @@ active proctype World() {
         marking && length < ROOM ->
         look(producer);
         if
-        :: epoch >= known -> printf("the marker of epoch %d arrives\n", epoch); write(producer, epoch, 0, 0)
+        :: epoch >= known -> printf("the marker of epoch %d arrives\n", epoch); write(producer, epoch, 0, FIRST_SEQUENCE)
         :: else -> printf("the coordinator is stuck, and the next transactional ID is used\n"); producer++; epoch = 0
         fi;
         marking = 0
@@ -154,6 +177,17 @@ active proctype World() {
         faults++; length--; write(0, 0, 0, 0); length--; connected = 0;
         remembered = (remembered > length -> length : remembered);
         printf("a power cut leaves %d records\n", length)
+    }
+#endif
+#ifdef SECOND_CONNECTION
+    :: d_step { staleTail == 0 -> look(0); staleTail = tail; printf("a broker goes stale at ID %d\n", tail) }
+#endif
+#ifdef CUT_LOG
+    /* The broker stays up, follows replicas that lost power, and leads again. The first fence is older than their loss. */
+    :: d_step {
+        faults < FAULTS && length > OLDEST ->
+        faults++; length--; write(0, 0, 0, 0); length--; outdated = connected;
+        printf("the broker cuts its log to %d records\n", length)
     }
 #endif
 #ifdef LOST_LOG
