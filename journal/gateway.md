@@ -22,6 +22,13 @@ A frozen gateway can wake and submit the logon of a client that has since moved 
 ousts the client's live connection, and a client that rightly does not fight back then stays out. So a token names the
 client and counts its attempts, and only a first logon may take over from another client.
 
+## A gateway that is cut off
+
+Traders are sent elsewhere after 3 s without a leader. That was counted from when the link to the leader closed, and a
+silent link is only closed after 3 s of its own, so a partition held them for 6.3 s. It now counts from the leader's last
+word, whether the link is closed or silent. Halving both timers would have kept the sum, and halved the patience of every
+other user of such links.
+
 ## Missed reports
 
 A gateway could keep a queue or a cache of recent reports for each account. It keeps none. A trader who reconnects and

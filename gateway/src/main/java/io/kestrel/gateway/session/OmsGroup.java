@@ -16,8 +16,11 @@ import org.agrona.DirectBuffer;
 
 /** Everything that one loop has to do with one order-management group. No part of it waits for another group. */
 final class OmsGroup {
-    /** Far longer than a failover. After it this gateway may be the one that is cut off, so traders try another. */
-    private static final long LEADERLESS_NS = 3_000_000_000L;
+    /**
+     * Far longer than a failover. After it this gateway may be the one that is cut off, so traders try another. A leader
+     * stays in sight for 0.4 s after its last word, which makes 3 s in all.
+     */
+    private static final long OUT_OF_SIGHT_NS = 2_600_000_000L;
 
     private static final long LEASE_RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_RENEWAL_MS);
 
@@ -88,9 +91,9 @@ final class OmsGroup {
         feed.poll(nowNs);
         catchUp.poll(nowNs);
         source.poll(nowNs);
-        if (submitter.hasLeader()) {
+        if (submitter.isInSight()) {
             ledNs = nowNs;
-        } else if (nowNs - ledNs > LEADERLESS_NS) {
+        } else if (nowNs - ledNs > OUT_OF_SIGHT_NS) {
             ledNs = nowNs;
             feed.abandon("this gateway sees no leader of " + name);
         }

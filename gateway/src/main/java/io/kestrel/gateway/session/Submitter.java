@@ -73,6 +73,11 @@ final class Submitter implements GroupLink.Listener {
         return link.hasLeader();
     }
 
+    /** See {@link GroupLink#isInSight}. */
+    boolean isInSight() {
+        return link.isInSight();
+    }
+
     String describe() {
         return link.describe();
     }
