@@ -48,6 +48,33 @@ A logon replays the 256 reports that its predecessor may have sent ahead, whatev
 confirmed could grow by logging on again and again. A session that is full now says so in its checkpoint, and sends
 nothing ahead of it.
 
+## When the notes are full
+
+The floor of 32 KiB held even when the group had no room for it. With `note_bytes` at 500,000 and 120 sessions that each
+sent five orders a round, no order was rejected: the saves were refused, and all 120 sessions were closed by the third round.
+
+| Option | Against |
+| --- | --- |
+| Order management sets a floor aside for each session | Gigabytes for 40,000 accounts, nearly all unused |
+| Undo a refused save, and reject its orders | Later requests would need new numbers, and reports that went ahead cannot be undone |
+| Wait and save again | A confirmation needs a TestRequest, which needs a save, so all could wait for good |
+| **Stop orders at the capacity, and leave the reserve to reports and cancels** | No proof: enough fills at once can still use up the reserve |
+
+Only the last was built. A session learns of the room only from its own saves, so it may have one unsaved request for each
+256 KiB that is free, and at least one. In the same run none was closed, 2,125 orders were accepted and the rest rejected,
+20 of 20 cancels worked, and the most that was seen in use was 555,106 bytes of the 625,000.
+
+## A burst from a crowd
+
+400 WebSocket traders that each sent 10,000 orders at once ran a gateway of 1,024 MiB out of heap, with 43 orders accepted.
+One read at a time was meant to bound what waits, but reading was only turned off in the connection's own turn. A cycle
+reads 256 sockets and serves for 2 ms, so a connection was read hundreds of times before that turn came, and each message
+was parsed at once into a map.
+
+Reading now stops inside the read that passes 4 KiB, and messages wait as text. Stopping after every read would be simpler,
+but costs a light trader two system calls for each message. The same crowd now has its orders accepted. Netty reads a
+socket to its end once the peer has closed it, paused or not, so beyond 256 KiB the rest is dropped and the connection ends.
+
 ## Work in one turn
 
 QuickFIX/J answers a ResendRequest in one call, which could parse 131,072 messages on the loop. The store now gives it

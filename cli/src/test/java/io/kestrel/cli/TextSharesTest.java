@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import java.io.IOException;
@@ -102,6 +104,72 @@ class TextSharesTest extends SharedVenue {
     }
 
     @Test
+    void fullNotesRefuseOrdersButEndNoSessionAndRefuseNoCancel() throws Exception {
+        List<PhiladelphiaInitiator> sessions = new ArrayList<>();
+        try {
+            for (int account : addAccounts(101, 120)) {
+                sessions.add(PhiladelphiaInitiator.afresh(venue.cluster, account, ""));
+            }
+            venue.processes.ok("capacity --table note_bytes --rows " + (notesUsed() + 150_000));
+            int accepted = 0;
+            for (int round = 0; round < 15; round++) {
+                for (var fix : sessions) {
+                    for (int i = 0; i < 4; i++) {
+                        fix.send("D", "55=I4 54=1 40=2 44=1 38=1 11=" + round + "-" + i);
+                    }
+                }
+                for (var fix : sessions) {
+                    for (int i = 0; i < 4; i++) {
+                        accepted += "0".equals(fix.expect("35=8").get(150)) ? 1 : 0;
+                    }
+                }
+            }
+            // An open order's note takes over 150 bytes.
+            assertThat(accepted).isBetween(80, 1_000);
+            for (var fix : sessions) {
+                fix.send("F", "55=I4 54=1 11=stop 41=0-0");
+                fix.expect("150=4 11=stop");
+            }
+        } finally {
+            venue.processes.ok("capacity --table note_bytes --rows 0");
+            for (var fix : sessions) {
+                fix.close();
+            }
+        }
+    }
+
+    @Test
+    void aCrowdThatSendsAllItsOrdersAtOnceIsAnswered() throws Exception {
+        int orders = 2_000;
+        byte[] burst = BurstSocket.frames(IntStream.rangeClosed(1, orders)
+                .mapToObj(
+                        "{'type':'new','request':%d,'symbol':'I1','side':'buy','price':'1','quantity':'1'}"::formatted)
+                .toList());
+        List<BurstSocket> crowd = new ArrayList<>();
+        try {
+            for (int account : addAccounts(201, 400)) {
+                BurstSocket trader = new BurstSocket(gateway);
+                crowd.add(trader);
+                String key = Keys.format(venue.cluster.tradeKey(account));
+                trader.send(BurstSocket.frames(List.of("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}")));
+                assertThat(trader.next()).contains("logged_on");
+            }
+            for (BurstSocket trader : crowd) {
+                trader.send(burst);
+            }
+            for (int order = 0; order < orders; order++) {
+                for (BurstSocket trader : crowd) {
+                    assertThat(trader.next()).contains("accepted");
+                }
+            }
+        } finally {
+            for (BurstSocket trader : crowd) {
+                trader.close();
+            }
+        }
+    }
+
+    @Test
     void theLargestSubscriberIsRefusedFirst() throws Exception {
         int instruments = 6_000;
         venue.cluster
@@ -128,6 +196,18 @@ class TextSharesTest extends SharedVenue {
         } finally {
             subscribers.forEach(JsonTrader::close);
         }
+    }
+
+    private List<Integer> addAccounts(int first, int last) {
+        List<Integer> accounts = IntStream.rangeClosed(first, last).boxed().toList();
+        var group = venue.cluster.venue().holderOf(1);
+        group.change(new OmsChange.AddAccounts(new AccountRange(first, last, 1)));
+        group.change(new OmsChange.Transfer(
+                "funds-" + first,
+                accounts.stream()
+                        .map(account -> new OmsChange.Movement(account, 0, AccessCluster.FUNDS))
+                        .toList()));
+        return accounts;
     }
 
     private long notesUsed() {

@@ -96,12 +96,16 @@ final class Conversation extends ApplicationAdapter {
     }
 
     boolean takesMessages() {
-        long limitBytes = Math.min(HELD_BYTES, room.forOpenBytes());
+        return hasRoom() && outbox.heldRequests() < room.unsavedRequests();
+    }
+
+    private boolean hasRoom() {
+        long limitBytes = Math.min(HELD_BYTES, room.forMessagesBytes());
         return notebook.hasRoom() && outbox.hasRoom(limitBytes) && !outbox.isDisconnected();
     }
 
     boolean takesReports() {
-        return takesMessages() && !hasChores() && store.hasRoomForReports();
+        return hasRoom() && !hasChores() && store.hasRoomForReports();
     }
 
     void onReport(Report report, long streamId) {
@@ -149,7 +153,7 @@ final class Conversation extends ApplicationAdapter {
 
     /** Does what is due, and starts a save if one is. */
     void work(long nowNs, Runnable onSaved) {
-        while (engine().isLoggedOn() && takesMessages() && hasChores()) {
+        while (engine().isLoggedOn() && hasRoom() && hasChores()) {
             if (store.hasLeftover()) {
                 engine().sendAgain(store.takeLeftover());
             } else if (store.hasRoomForReports()) {
@@ -158,7 +162,7 @@ final class Conversation extends ApplicationAdapter {
                 break;
             }
         }
-        long probeMessages = Math.min(PROBE_MESSAGES, room.forOpenBytes() / ROOM_PER_PROBED_MESSAGE);
+        long probeMessages = Math.min(PROBE_MESSAGES, room.forMessagesBytes() / ROOM_PER_PROBED_MESSAGE);
         boolean probeDue = nowNs - probedNs >= PROBE_NS || store.lastIndex() - probedIndex >= probeMessages;
         if (store.isAllConfirmed()) {
             probedNs = nowNs;
@@ -172,6 +176,9 @@ final class Conversation extends ApplicationAdapter {
         // Tickets are worth more than messages.
         long historyBytes = room.forHistoryBytes();
         tickets.finished.shrinkTo(historyBytes);
+        if (room.isGroupFull()) {
+            store.confirmed.clear();
+        }
         store.confirmed.shrinkTo(historyBytes - tickets.finished.bytes());
         if (notebook.isSaveDue()) {
             store.save(onSaved);

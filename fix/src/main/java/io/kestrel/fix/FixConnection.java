@@ -66,10 +66,16 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     private boolean peerClosed;
 
     FixConnection(TextServer server, Channel channel, Worker setUp) {
-        super(server, channel, String.class);
+        super(server, channel);
         this.setUp = setUp;
         this.room = new SessionRoom(server.memory().sessionState());
         this.token = TraderMessage.Logon.token(server.loop().random().nextLong(), 1);
+    }
+
+    /** The engine parses it. */
+    @Override
+    protected String decode(String text) {
+        return text;
     }
 
     @Override
@@ -216,7 +222,10 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
             return;
         }
         Outbox outbox = conversation().outbox;
-        outbox.releaseRequests(session()::submit);
+        if (outbox.releaseRequests(session()::submit)) {
+            // Messages may have waited for these to leave.
+            serveSoon();
+        }
         if (isClosed()) {
             return;
         }

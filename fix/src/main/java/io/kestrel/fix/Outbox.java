@@ -66,6 +66,10 @@ final class Outbox implements Responder {
         return "trader";
     }
 
+    int heldRequests() {
+        return requests.size();
+    }
+
     long heldBytes() {
         return heldBytes;
     }
@@ -84,10 +88,13 @@ final class Outbox implements Responder {
         return messages.isEmpty() && requests.isEmpty();
     }
 
-    void releaseRequests(Consumer<Request> toExchange) {
+    /** Returns whether any have left. */
+    boolean releaseRequests(Consumer<Request> toExchange) {
+        int before = requests.size();
         while (!requests.isEmpty() && notebook.isSaved(requests.element().save())) {
             toExchange.accept(requests.remove().item());
         }
+        return requests.size() < before;
     }
 
     /** Takes the messages that may leave, as far as the next page of a resend. */

@@ -8,6 +8,8 @@ import io.kestrel.protocol.OmsReply;
  * fuller of the two decides.
  */
 final class SessionRoom {
+    private static final long FREE_BYTES_PER_UNSAVED_REQUEST = 256 << 10;
+
     private final MemoryPool heap;
     private final MemoryPool.Share share;
     /** As of the last save. */
@@ -32,8 +34,26 @@ final class SessionRoom {
         return bytes <= MemoryPool.FLOOR_BYTES || heap.freeBytes() > -heap.capacityBytes() / 4;
     }
 
-    /** For open orders and requests, and as much again for unconfirmed messages. The two share the floor. */
+    /**
+     * Whether the group's notes are at their capacity. What is left beyond it must do for every session's reports and
+     * cancels, because a session whose save is refused has to end.
+     */
+    boolean isGroupFull() {
+        return notes.freeBytes() < MemoryPool.FLOOR_BYTES;
+    }
+
+    /** Only a save tells how full the group is, and all sessions fill it at once. So the fuller, the smaller the steps. */
+    long unsavedRequests() {
+        return Math.max(1, notes.freeBytes() / FREE_BYTES_PER_UNSAVED_REQUEST);
+    }
+
+    /** For open orders and requests. */
     long forOpenBytes() {
+        return isGroupFull() ? 0 : forMessagesBytes();
+    }
+
+    /** For unconfirmed messages, which share the floor with open orders. */
+    long forMessagesBytes() {
         return MemoryPool.allowance(Math.min(heap.freeBytes(), notes.freeBytes())) - MemoryPool.FLOOR_BYTES / 2;
     }
 

@@ -172,7 +172,7 @@ final class SessionStore implements MessageStore {
 
     /** Reports may fill half of the room, and answers the rest. */
     boolean hasRoomForReports() {
-        return unconfirmed.size() < MAX_UNCONFIRMED && unconfirmedBytes < room.forOpenBytes() / 2;
+        return unconfirmed.size() < MAX_UNCONFIRMED && unconfirmedBytes < room.forMessagesBytes() / 2;
     }
 
     /** What is sent during {@code taker} answers a message of the trader's. */
@@ -234,7 +234,7 @@ final class SessionStore implements MessageStore {
         boolean tooMany = unconfirmed.size() > 2 * MAX_UNCONFIRMED;
         if (answering) {
             answers.add(indexOf(sequence));
-            if (tooMany || unconfirmedBytes > room.forOpenBytes()) {
+            if (tooMany || unconfirmedBytes > room.forMessagesBytes() || (room.isGroupFull() && answers.size() > 1)) {
                 drop(answers.remove());
             }
         } else if (tooMany) {

@@ -5,9 +5,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.kestrel.platform.MalformedException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.MessageToMessageDecoder;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -113,21 +110,6 @@ final class Fields {
         }
         if (parser.nextToken() != null) {
             throw new MalformedException("a message must be a single JSON object");
-        }
-    }
-
-    /** Turns text frames into fields. */
-    static final class Decoder extends MessageToMessageDecoder<Object> {
-        Decoder() {
-            super(Object.class);
-        }
-
-        @Override
-        protected void decode(ChannelHandlerContext context, Object frame, List<Object> out) {
-            if (!(frame instanceof TextWebSocketFrame text)) {
-                throw new MalformedException("messages must be text frames");
-            }
-            out.add(parse(text.text()));
         }
     }
 }

@@ -40,7 +40,7 @@ final class WebSocketConnection extends TextConnection<Fields> {
     private boolean folds;
 
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
-        super(server, channel, Fields.class);
+        super(server, channel);
         this.market = market;
         this.memory = server.memory().sessionState().new Share();
     }
@@ -48,6 +48,11 @@ final class WebSocketConnection extends TextConnection<Fields> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         upgraded |= event instanceof WebSocketServerProtocolHandler.HandshakeComplete;
+    }
+
+    @Override
+    protected Fields decode(String text) {
+        return Fields.parse(text);
     }
 
     @Override

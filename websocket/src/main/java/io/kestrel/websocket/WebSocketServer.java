@@ -2,12 +2,17 @@ package io.kestrel.websocket;
 
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.real.Tls;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.util.List;
 
 /** Serves traders in JSON over WebSocket. */
 public final class WebSocketServer {
@@ -31,7 +36,22 @@ public final class WebSocketServer {
                         new HttpObjectAggregator(MAX_MESSAGE_BYTES),
                         new WebSocketServerProtocolHandler(PROTOCOL),
                         new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
-                        new Fields.Decoder(),
+                        new TextDecoder(),
                         new WebSocketConnection(server, market, pipeline.channel())));
+    }
+
+    /** Turns frames into their text. */
+    private static final class TextDecoder extends MessageToMessageDecoder<Object> {
+        TextDecoder() {
+            super(Object.class);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, Object frame, List<Object> out) {
+            if (!(frame instanceof TextWebSocketFrame text)) {
+                throw new MalformedException("messages must be text frames");
+            }
+            out.add(text.text());
+        }
     }
 }

@@ -29,15 +29,26 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private static final long LINGER_MS = 2_000;
     private static final int MESSAGES_PER_TURN = 64;
     private static final long TURN_NS = 1_000_000;
+    /** Reading stops at once when this much waits, since on a busy loop the connection's turn may be many reads away. */
+    private static final int PAUSE_BYTES = 4 << 10;
+    /** Netty reads a socket to its end once the peer has closed it, paused or not. */
+    private static final int MAX_INBOX_BYTES = 256 << 10;
+
+    private static final int MESSAGE_OVERHEAD_BYTES = 48;
     /** Nothing tells of a socket's progress below its watermark, so a long queue is looked at this often. */
     private static final long QUEUE_WATCH_NS = 20_000_000;
 
     protected final TextServer server;
 
     private final Channel channel;
-    private final Class<M> type;
-    private final ArrayDeque<M> inbox = new ArrayDeque<>();
+    /** Still as text, which takes a fraction of the memory. */
+    private final ArrayDeque<String> inbox = new ArrayDeque<>();
+
     private final MemoryPool.Share unread;
+    private int inboxBytes;
+    /** The first of the inbox, decoded. */
+    private @Nullable M head;
+
     private @Nullable Session session;
     private boolean greeted;
     private boolean queueWatched;
@@ -48,10 +59,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** A worker may ask, to skip what is no longer wanted. */
     private volatile boolean closed;
 
-    protected TextConnection(TextServer server, Channel channel, Class<M> type) {
+    protected TextConnection(TextServer server, Channel channel) {
         this.server = server;
         this.channel = channel;
-        this.type = type;
         this.unread = server.memory().unread().new Share();
         channel.closeFuture().addListener(gone -> unread.hold(0));
         unlessGoneWithin(LOGON_MS, () -> {
@@ -60,6 +70,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             }
         });
     }
+
+    /** Decodes a message when its turn has come. */
+    protected abstract M decode(String text);
 
     /** Takes the first message. It calls {@link #logOn} or {@link #end}, or throws {@link MalformedException}. */
     protected abstract void onFirst(M message);
@@ -204,8 +217,13 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
-        if (!closed) {
-            inbox.add(type.cast(message));
+        if (closed || inboxBytes > MAX_INBOX_BYTES) {
+            return;
+        }
+        inbox.add((String) message);
+        inboxBytes += bytesOf((String) message);
+        if (inboxBytes > PAUSE_BYTES) {
+            channel.config().setAutoRead(false);
         }
     }
 
@@ -239,6 +257,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     final void serve() {
         due = false;
+        if (inboxBytes > MAX_INBOX_BYTES) {
+            end(CloseCause.UNAVAILABLE, "too many messages are waiting for their turn");
+        }
         try {
             takeMessages();
         } catch (MalformedException e) {
@@ -267,7 +288,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private void takeMessages() {
         if (!greeted && !inbox.isEmpty()) {
             greeted = true;
-            onFirst(inbox.remove());
+            onFirst(take());
         }
         long endNs = inbox.isEmpty() ? 0 : server.loop().nanoTime() + TURN_NS;
         for (int taken = 0;
@@ -277,10 +298,28 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 serveSoon();
                 return;
             }
-            headLookedUp = !headLookedUp && lookUp(inbox.element());
+            headLookedUp = !headLookedUp && lookUp(peek());
             if (!headLookedUp) {
-                onMessage(inbox.remove());
+                onMessage(take());
             }
         }
+    }
+
+    private M peek() {
+        if (head == null) {
+            head = decode(inbox.element());
+        }
+        return head;
+    }
+
+    private M take() {
+        M message = peek();
+        head = null;
+        inboxBytes -= bytesOf(inbox.remove());
+        return message;
+    }
+
+    private static int bytesOf(String message) {
+        return message.length() + MESSAGE_OVERHEAD_BYTES;
     }
 }
