@@ -68,6 +68,35 @@ send for each connection and beat, so only a trader with unanswered requests pro
 and a gateway's traders spread over all the others instead of doubling the next one. With 10,000 traders on a frozen
 gateway, at 100,000/s, the worst wait was 1.4 s.
 
+## A gateway that only seemed lost
+
+An answer once waited 7.1 s when matching's leader was killed during a refill, 5 s after another member's restart. That
+run's logs are gone. We guessed that the restarted member needed the leader's snapshot, but matching's log grew by 3.2 MB a
+second, so the 128 MiB that it keeps are 40 s, and no member fetched one in any run.
+
+All but the last of these runs are of bef52c7's servers, at 300,000/s with TLS, after a bus outage of about 30 s. Each replica had a 4-core virtual machine,
+and such machines vary by a factor of two. With 40,000 connections, four gateways shared theirs with the generator.
+
+| Connections | Leader killed after the restart | Leading again after | Sessions lost in the refill | Longest wait for an answer |
+| --- | --- | --- | --- | --- |
+| 40 | 5, 7.5, 9.5 s | 1.6, 0.4, 0.1 s | None | 2.7, 0.8, 2.3 s |
+| 40,000 | 7.5 s | 0.4 s | Nearly all on the two larger gateways | No end within 90 s |
+| 40,000 | No matching node killed | | Nearly all on one of those. The other's were lost in the warm-up | Over 10 s; stopped |
+| **40,000, with the new watchdog** | 7.5 s | 0.1 s | None | 1.7 s; later 4.7 s, with a slow disk under order management's leader |
+| **The same, on e44d275** | 5 s | 0.6 s | None | 2.0 s |
+
+A refill releases millions of reports within two seconds. A loop with thousands of sockets can then take over 0.9 s to come
+round to one, and the client took that connection's silence for a lost gateway. Each new logon slowed the loop further. We did
+not find out which end's loop was late first. Without TLS a mass reconnect takes 6 to 7 s (below), which fits the first report
+but does not prove that it had this cause.
+
+Now a frame on any of a loop's connections to a gateway shows that it lives. A longer limit would have slowed every real
+loss, and counting only the time in which no socket was unread would cover only the client's end. The price is that one
+dead connection among busy ones is left to the heartbeats, which take 3 to 3.5 s.
+
+Two lesser causes remain. A restarted member listens only after about 5 s, once its JVM has started and its snapshot is
+read, and until then a second loss leaves no majority. And new orders queue behind a refill, for 1 to 3 s.
+
 ## 40,000 reconnects
 
 `bench --rate 100000 --fault kill:gateway@2+0.2`, with that fault four times, kills every gateway and starts it again. Each

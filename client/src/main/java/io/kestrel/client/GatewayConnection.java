@@ -23,7 +23,7 @@ final class GatewayConnection implements Link.Listener {
         this.address = address;
         this.link = loop.platform.network().connect(address, key, this);
         this.pulse = new Pulse(loop.platform, loop.timers, heartbeatMs, this::beat, this::lose);
-        this.watchdog = new Watchdog(loop, this);
+        this.watchdog = new Watchdog(loop, this, loop.framesFrom(address));
         // The platform limits the handshake, over which a busy gateway may take longer than a few heartbeats.
         pulse.setDeaf(true);
     }

@@ -8,7 +8,10 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.agrona.collections.MutableLong;
 
 /** Any number of trader sessions on one loop. Its work in a cycle depends only on those that have something to do. */
 public final class TraderLoop {
@@ -23,6 +26,7 @@ public final class TraderLoop {
     final Report report = new Report();
 
     private final ArrayDeque<TraderSession> unflushed = new ArrayDeque<>();
+    private final Map<Address, MutableLong> framesByGateway = new HashMap<>();
 
     public TraderLoop(Platform platform) {
         this.platform = platform;
@@ -46,6 +50,11 @@ public final class TraderLoop {
             session.flush();
         }
         return more;
+    }
+
+    /** Counts what all of this loop's connections have had from one gateway. */
+    MutableLong framesFrom(Address gateway) {
+        return framesByGateway.computeIfAbsent(gateway, first -> new MutableLong());
     }
 
     void flushSoon(TraderSession session) {
