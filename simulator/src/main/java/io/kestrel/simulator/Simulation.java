@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 
 /** One seed: open a random exchange, trade through random faults, heal, trade again and audit. */
 public final class Simulation {
-    private static final int KAFKA_EVERY = 8;
     private static final int MOST_UNANSWERED = 200;
 
     /**
@@ -37,8 +36,7 @@ public final class Simulation {
         Set<Situation> reached = EnumSet.noneOf(Situation.class);
         Optional<Throwable> failure = Optional.empty();
         try {
-            Shape shape = Shape.draw(world);
-            Exchange exchange = new Exchange(world, seed % KAFKA_EVERY == KAFKA_EVERY / 2 ? shape.onKafka() : shape);
+            Exchange exchange = new Exchange(world, Shape.draw(world));
             Situation.watch(exchange, reached);
             observer.accept(exchange);
             play(seed, exchange);
@@ -54,9 +52,7 @@ public final class Simulation {
         exchange.open();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
-        if (exchange.kafka().isEmpty()
-                && exchange.shape().tuning().streamBudgetBytes() > 1 << 20
-                && world.chance(0.15)) {
+        if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
             exchange.trade(20);
             world.pick(List.of(LoneFault.values()))
                     .play(exchange, world.pick(exchange.groups()).name(), world.pick(List.of(LoneFault.Way.values())));

@@ -24,8 +24,6 @@ public enum Situation {
     CANCEL_ONLY("is refused: cancel_only"),
     OVERLOADED("is refused: overloaded"),
     EXPIRED_REPORTS("gets a snapshot for expired reports"),
-    KAFKA_LOSES_ITS_TAIL("loses the tail of"),
-    KAFKA_REFUSES_A_BATCH("refuses a batch of"),
     STALE_TERM_REFUSAL,
     TRIMMED_RANGE_REFUSAL,
     REFILL_FROM_DISK,

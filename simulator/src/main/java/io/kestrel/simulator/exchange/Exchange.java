@@ -20,7 +20,6 @@ import io.kestrel.simulator.check.Market;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.check.Wiretap;
-import io.kestrel.simulator.kafka.SimKafka;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -54,7 +52,6 @@ public final class Exchange {
     private final List<Host> gateways = new ArrayList<>();
     private final List<OmsChange.Movement> deposits = new ArrayList<>();
     private final Wiretap wiretap;
-    private final Optional<SimKafka> kafka;
     private final Traders traders;
     private final Settlement settlement;
     private final Operator operator;
@@ -67,7 +64,7 @@ public final class Exchange {
         ClusterConfig config = shape.config("simulated");
         for (NodeConfig node : config.nodes()) {
             if (node.isReplica()) {
-                Replica replica = new Replica(world, config, node, () -> kafka().map(SimKafka::access));
+                Replica replica = new Replica(world, config, node);
                 replicas.add(replica);
                 groups.computeIfAbsent(node.group(), name -> new Group(name, new ArrayList<>()))
                         .replicas()
@@ -81,9 +78,8 @@ public final class Exchange {
             }
         }
         wiretap = new Wiretap(world, replicas.stream().collect(Collectors.toMap(Replica::host, Replica::group)));
-        kafka = shape.busGroups() == 0 ? Optional.of(new SimKafka(world, wiretap)) : Optional.empty();
         traders = new Traders(world, config);
-        settlement = new Settlement(world, config, shape.busStreams(), kafka);
+        settlement = new Settlement(world, config, shape.busStreams());
         operator = new Operator(world, config);
         watch = new ReplicaWatch(world, replicas, wiretap, settlement, shape.tuning());
     }
@@ -124,11 +120,6 @@ public final class Exchange {
         return operator;
     }
 
-    /** Empty with the built-in bus. */
-    public Optional<SimKafka> kafka() {
-        return kafka;
-    }
-
     public Wiretap wiretap() {
         return wiretap;
     }
@@ -143,9 +134,9 @@ public final class Exchange {
         replicas.forEach(replica -> replica.host().start());
         operator.host().start();
         for (String stream : shape.busStreams()) {
-            register(stream, Settlement.NAME);
+            operator.register(stream, Settlement.NAME);
             if (Streams.kind(stream).equals("results")) {
-                forEachOms(oms -> register(stream, "oms-" + oms));
+                forEachOms(oms -> operator.register(stream, "oms-" + oms));
             }
         }
         await("the consumers are registered", operator::isIdle);
@@ -268,10 +259,6 @@ public final class Exchange {
         new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
     }
 
-    private void register(String stream, String consumer) {
-        kafka.ifPresentOrElse(brokers -> brokers.register(stream, consumer), () -> operator.register(stream, consumer));
-    }
-
     private List<NodeStatus> leaders() {
         return groups.values().stream()
                 .flatMap(group -> group.leader().flatMap(Replica::status).stream())
@@ -300,11 +287,6 @@ public final class Exchange {
         long finished = inputs.stream()
                 .filter(input -> input.name().equals(stream) && input.tail().equals(output.last()))
                 .count();
-        if (kafka.isPresent()
-                && shape.busStreams().contains(stream)
-                && kafka.get().tail(stream).equals(output.last())) {
-            finished++;
-        }
         boolean settled = !shape.busStreams().contains(stream)
                 || settlement.committedId(stream) == output.last().id();
         return output.last().id() == 0 || (finished == readingGroups && settled);

@@ -12,13 +12,11 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
-import io.kestrel.stream.BusAccess;
 import io.kestrel.stream.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a group: a production {@link Node} on a host of its own. */
@@ -30,7 +28,7 @@ public final class Replica {
     private boolean tampered;
     private boolean stopping;
 
-    Replica(World world, ClusterConfig config, NodeConfig self, Supplier<Optional<BusAccess>> kafka) {
+    Replica(World world, ClusterConfig config, NodeConfig self) {
         group = self.group();
         member = new Member(self.name(), self.address());
         host = world.addHost(self.name(), (platform, disk, witness) -> {
@@ -38,16 +36,7 @@ public final class Replica {
             tampered = false;
             stopping = false;
             Key key = Keys.of(Scope.NODE, self.name());
-            node = kafka.get().isEmpty()
-                    ? new Node(platform, config, self.name(), key, disk, witness)
-                    : new Node(
-                            platform,
-                            config,
-                            self.name(),
-                            key,
-                            disk,
-                            witness,
-                            kafka.get().get());
+            node = new Node(platform, config, self.name(), key, disk, witness);
             Node started = node;
             platform.add(nowNs -> {
                 if (stopping && started.retire()) {

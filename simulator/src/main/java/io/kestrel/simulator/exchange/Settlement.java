@@ -11,19 +11,15 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Position;
 import io.kestrel.simulator.check.Violation;
 import io.kestrel.simulator.check.Violation.Rule;
-import io.kestrel.simulator.kafka.SimKafka;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
-import io.kestrel.stream.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /** A registered consumer of every stream on the bus. A crash takes it back to what it last committed. */
@@ -36,10 +32,10 @@ public final class Settlement {
     private final Map<String, Position> committed = new HashMap<>();
     private final Host host;
 
-    Settlement(World world, ClusterConfig config, List<String> streams, Optional<SimKafka> kafka) {
+    Settlement(World world, ClusterConfig config, List<String> streams) {
         this.config = config;
         this.streams = streams;
-        host = world.addHost(NAME, (platform, disk, scratchpad) -> start(platform, kafka));
+        host = world.addHost(NAME, (platform, disk, scratchpad) -> start(platform));
     }
 
     public Host host() {
@@ -50,42 +46,9 @@ public final class Settlement {
         return committed.getOrDefault(stream, Position.START).id();
     }
 
-    private void start(Platform platform, Optional<SimKafka> kafka) {
+    private void start(Platform platform) {
         for (String stream : streams) {
-            platform.add(kafka.isEmpty() ? new Cursor(platform, stream) : new KafkaCursor(kafka.get(), stream));
-        }
-    }
-
-    private final class KafkaCursor implements DutyCycle, Source.Sink {
-        private final String stream;
-        private final Source source;
-
-        KafkaCursor(SimKafka kafka, String stream) {
-            this.stream = stream;
-            source = kafka.access().source(stream, NAME);
-            source.readAfter(committed.getOrDefault(stream, Position.START), this);
-        }
-
-        @Override
-        public boolean run(long nowNs) {
-            source.commit(committedId(stream));
-            source.poll(nowNs);
-            return false;
-        }
-
-        @Override
-        public void onBlock(Block block) {
-            committed.put(stream, block.last());
-        }
-
-        @Override
-        public void onExcerpt(Excerpt excerpt) {
-            throw new IllegalStateException("Kafka delivers whole blocks");
-        }
-
-        @Override
-        public void onFailure(String cause) {
-            throw new Violation(Rule.ONE_CONTENT_AN_ID, stream + ": " + cause);
+            platform.add(new Cursor(platform, stream));
         }
     }
 

@@ -5,13 +5,12 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.platform.Address;
 import io.kestrel.simulator.check.Market;
-import io.kestrel.simulator.kafka.SimKafka;
 import io.kestrel.simulator.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How large a simulated exchange is. With no bus groups it publishes to a Kafka-like bus. */
+/** How large a simulated exchange is. */
 public record Shape(int replicas, int omsGroups, int matchingGroups, int busGroups, Tuning tuning) {
     static final int GATEWAYS = 2;
     static final int ACCOUNTS = 4;
@@ -47,24 +46,6 @@ public record Shape(int replicas, int omsGroups, int matchingGroups, int busGrou
         boolean wide = world.chance(0.15);
         return new Shape(
                 world.chance(0.25) ? 5 : 3, groups(world, wide), groups(world, wide), groups(world, wide), tuning);
-    }
-
-    /** Kafka's trim margin is long, so the streams get room for it. */
-    public Shape onKafka() {
-        return new Shape(
-                replicas,
-                omsGroups,
-                matchingGroups,
-                0,
-                new Tuning(
-                        tuning.electionTimeoutMs(),
-                        tuning.logSegmentBytes(),
-                        tuning.snapshotEveryBytes(),
-                        tuning.streamSegmentBytes(),
-                        tuning.ringBytes(),
-                        SimKafka.TRIM_MARGIN_MS,
-                        AMPLE_BYTES,
-                        tuning.reportRetentionBytes()));
     }
 
     /** The streams that the bus carries. */

@@ -45,11 +45,6 @@ public final class Nemesis {
                 data::failSync,
                 data::forgetASuccessor);
         maybe(operations::handOver, operations::stop, operations::takeSnapshot);
-        exchange.kafka().map(kafka -> new KafkaFaults(kafka, episodes)).ifPresent(kafka -> {
-            mix.add(kafka::cutPower);
-            mix.add(kafka::stall);
-            maybe(kafka::cutPower, kafka::stall);
-        });
         if (changesMembers) {
             mix.addAll(Collections.nCopies(4, operations::changeMembers));
         }
