@@ -26,7 +26,7 @@ Both were modelled first (`models/transactions.pml`, `models/batches.pml`), and 
 - **Transactions, made to recover**: commit 4b5099b. It aborts a hanging transaction, passes over a stuck transactional ID,
   and sizes transactions to the link. In a variant, order management reads uncommitted. We left out that variant's checks of
   generation and of the bus's commit, so its figures are a bound in its favour.
-- **Batches**: a transaction only leaves a marker, and idempotent batches follow under its epoch.
+- **Batches**: a transaction only fences, and idempotent batches follow under its epoch.
 
 Order to trade at 300,000 orders a second, p50 / p99 in ms, on 32 cores, for 12 s after 10 s of warm-up, in turn:
 
@@ -38,16 +38,16 @@ Order to trade at 300,000 orders a second, p50 / p99 in ms, on 32 cores, for 12 
 | Batches | 18 / 36 | 23 / 48 | 15 / 28 |
 
 Reading uncommitted gains little: a result still waits for the previous transaction, and the trade for a whole one. Batches won.
-Their price is the client's non-public request classes, kept to `BrokerLink`, `Fence`, `Appender` and `Table`, and that nothing written
+Their price is the client's non-public request classes, kept to `BrokerLink`, `LeaderLog`, `Roster`, `Fence`, `Appender` and `Table`, and that nothing written
 can be aborted.
 
-## The four hazards of batches
+## The hazards of batches
 
 Each is real: the model writes a duplicate or a deposed leader's record without the rule. `KafkaHazardTest` stages each on a broker.
 
 | Hazard | Rule | Weakened case |
 | --- | --- | --- |
-| The old leader wakes before the marker is in the partition. `EndTxn` is answered before that | Wait until the coordinator has completed, and see the epoch in the partition | `EARLY_TAIL` |
+| The old leader wakes before the fence is in the partition. `EndTxn` is answered before that | Wait until the coordinator has completed, and see the epoch in the partition | `EARLY_TAIL` |
 | A power cut erases the marker | Connect before fencing, write on that connection alone, and never repeat a batch. The restart closes it | `RECONNECTS` |
 | A power cut reissues an epoch | Ask again until the epoch is above the partition's | `ANY_EPOCH` |
 | The broker forgets the producer, and then takes any epoch and sequence | The same connection rule: a broker closes an idle connection after 10 minutes, and forgets after a day. The test sends the old batch on a new connection too, and the broker takes it | `STAYS_OPEN` |
@@ -55,12 +55,56 @@ Each is real: the model writes a duplicate or a deposed leader's record without 
 
 The connection rule is why Kafka's own producer cannot be used: it reconnects and repeats.
 
-**Not covered, and not modelled.** The topic's leader stays up but leaves the in-sync set, both other replicas lose power and with
-it a marker, and the first broker truncates and leads again within the idle time. A running publisher sees the change of leader
-and fences again. A frozen one could wake and add a repeat or a deposed write, or, with its first batch, a gap. Readers check previous IDs.
-
 **Not built.** `Admin.abortTransaction` can write the marker with no coordinator at all, which would be half the code. It needs
 `Alter` on the cluster, which also lets its holder change ACLs, so it is used only when the coordinator has lost a producer.
+
+## A stale broker
+
+A broker that loses only its link to the controller goes on answering as leader. The admin client never forgets a leader that
+answers, and its request for an end offset names no leader epoch. So each new fence wrote to the true leader and read the tail from
+the stale one. Two runs at 1,000 orders a second left 35,208 and 22,536 repeats, and output stalled until the link healed. If the
+other brokers then lost power, the stale tail was ahead, and left a gap. The model had one log and could not show it. Nor could the
+simulator, whose Kafka-like bus ran none of this module, and has been deleted.
+
+| Option | Outcome |
+| --- | --- |
+| Ask for the end offset on the writer's connection | No repeats in one run, but the stall stayed, and a stale *record* at the right offset still left a gap |
+| Read the record there too, and name the leader epoch in every read (`LeaderLog`) | Chosen. It costs a fetch of our own, which must pass over aborted records |
+| Refresh metadata more often | Not tried. A client asks a broker that it is already connected to, and that is the stale one |
+| Ask every broker who is live, and replace all clients when most have dropped one (`Roster`) | Chosen. In a cut of 60 s with Kafka's defaults, output was current 15 s in and from then on, with no repeat among 48,604 results |
+
+## A log that is cut under an open connection
+
+The stale broker stays up, both others lose power, and it cuts its log to match theirs and leads again. The connection rule does
+not help, since nothing closed. This file used to list that as not covered. Staged, it left a gap of 100 IDs: a partition takes
+sequence 0 of a higher epoch wherever its log ends.
+
+| Option | Outcome |
+| --- | --- |
+| Give sequence 0 to a record in the fence's transaction, the anchor | Chosen. A log without the anchor refuses sequence 1, and one with it has the tail too. It adds one replicated write to a fence, and nothing to a batch |
+| Write the first batch in a transaction, and commit it only if it lands at the tail | Not built. It needs the coordinator at some later time, and holds up the first results |
+| Let the broker refuse old timestamps | Not built. Safety would rest on a clock |
+| After a quiet second, ask for the leader epoch and the end before a batch | Added, for the two cases below. Alone it leaves a batch that is already on its way |
+
+We thought the anchor enough. With `CUT_LOG` the model then found a fence that is overtaken, reads a tail that includes its
+successor's messages, and writes after it once the cut has taken the successor's fence. So a writer checks that its epoch is still
+the latest after it has read the end (`OVERTAKEN`).
+
+**What Kafka still cannot refuse.** A log that is cut back to before the producer ID's first fence takes any sequence. And if the
+coordinator has issued one epoch twice, a sequence can fit by chance. Either needs a batch that is held up, after the check, for the whole
+of the fault. It then lands out of place, and that is an alarm. A cut can also take a successor's fence, after which the deposed leader can add the very
+messages that its successor would.
+
+**The alarm.** Whoever misplaced a batch may be dead, so each leader reads what others wrote. Reading a whole topic at each failover
+would be a day of messages. Comparing offsets with IDs would be cheap, but markers can hide a small gap. So a row in `positions` says how far the
+topic is sound, and never passes a fault. Publishing goes on, because stopping mends nothing and would stop the venue.
+
+## An emptied topic
+
+A broker syncs its log's start offset once a minute, and not the log. With `kestrel.keep.ms` at 0, a power cut left each broker
+with a start beyond its end, and it deleted everything. Keeping the last message was no help, as that is the likeliest to be lost.
+Now one that is older than the trim margin stays. Refilling an emptied topic unasked would repeat what stock consumers have read, so that
+is left to `repair-bus`.
 
 ## Speed
 
