@@ -25,6 +25,11 @@ TUNING = {"log_segment_bytes": 1 << 21, "snapshot_every_bytes": 1 << 19, "stream
           "ring_bytes": 1 << 18, "trim_margin_ms": 5000}
 
 
+def unguarded(row):
+    """A row of CSV without the apostrophes that keep a spreadsheet from converting its IDs."""
+    return row.replace(",'", ",")
+
+
 class Stuck(Exception):
     """The cluster did not do something that the audit needs in order to go on."""
 
@@ -117,7 +122,7 @@ class Cluster:
     def sync(self, node, stream, first, last):
         started = time.time()
         done = self.attempt("sync", "--node", node, "--stream", stream, "--from", first, "--to", last)
-        rows = [row for row in done.stdout.splitlines() if not row.startswith("id,")]
+        rows = [unguarded(row) for row in done.stdout.splitlines() if not row.startswith("id,")]
         return Read(started, time.time(), node, stream, first, last, done.returncode, rows, done.stderr.strip())
 
     def query_ledger(self, name, sql):

@@ -8,7 +8,7 @@ import time
 from contextlib import closing, suppress
 
 import websocket
-from cluster import wait_for
+from cluster import unguarded, wait_for
 from layout import producer
 from venue import BY_SYMBOL, LISTINGS, TRADED, multiple
 
@@ -77,7 +77,7 @@ class Observers:
     def _follow(self, stream, tail):
         for row in tail.stdout:
             if not row.startswith("id,") and row.endswith("\n"):
-                self.record.tails[stream].append((time.time(), row[:-1]))
+                self.record.tails[stream].append((time.time(), unguarded(row[:-1])))
         if not self.stopping.is_set():
             self.record.tail_exits.append((stream, tail.wait(), tail.stderr.read()))
 

@@ -4,7 +4,7 @@ import time
 from datetime import datetime, timedelta, timezone
 
 import topics
-from cluster import Cluster, in_parallel, wait_for
+from cluster import Cluster, in_parallel, unguarded, wait_for
 from faults import Faults
 from fix import FixTrader
 from observers import Observers
@@ -162,7 +162,7 @@ class Session:
                     record.ledgers[name, stream] = [",".join(map(str, row)) for row in rows]
         day = datetime.fromtimestamp(self.started, timezone.utc).date()
         while day <= datetime.now(timezone.utc).date():
-            record.statements += self.cluster.run("statement", "--date", day).splitlines()[1:]
+            record.statements += unguarded(self.cluster.run("statement", "--date", day)).splitlines()[1:]
             day += timedelta(days=1)
         record.elections = self.cluster.elections()
         if self.options.kafka:

@@ -4,6 +4,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Schema;
 import io.kestrel.ledger.statement.DailyStatement;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Csv;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.NewLedgers;
 import io.kestrel.operations.NodeProcess;
@@ -78,7 +79,7 @@ final class LedgerCommands {
                     line.asset().symbol(),
                     TIME.format(line.time().atZone(zone)),
                     line.kind(),
-                    line.reference(),
+                    new Csv.Reference(line.reference()),
                     line.instrument(),
                     line.price(),
                     line.quantity(),

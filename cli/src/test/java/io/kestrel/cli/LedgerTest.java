@@ -64,7 +64,7 @@ class LedgerTest {
             assertThat(cells(statement.stream().filter(row -> row.contains(",closing,")), 0, 1, 12))
                     .containsExactlyInAnyOrderElementsOf(cells(balances.stream().skip(1), 0, 1, 2));
             assertThat(cells(statement.stream(), 0, 2, 4, 5, 6, 7, 8, 9, 10, 11))
-                    .contains("1,USD,buy,1-1-2,ETH-USD,3000.00,1.0000,2,-3000.00,4000.00");
+                    .contains("1,USD,buy,'1-1-2,ETH-USD,3000.00,1.0000,2,-3000.00,4000.00");
         }
     }
 

@@ -34,7 +34,7 @@ class LifecycleTest {
             assertThat(rows)
                     .map(row -> row.replaceFirst(",[0-9]{13},", ",TIME,"))
                     .containsExactly(
-                            RESULT_COLUMNS, "1,0,2,fill,1,1,1,2,1,7,3,TIME,1-1-1", "2,1,3,cancelled,1,2,1,,,,2,TIME,");
+                            RESULT_COLUMNS, "1,0,2,fill,1,1,1,2,1,7,3,TIME,'1-1-1", "2,1,3,cancelled,1,2,1,,,,2,TIME,");
             assertThat(local.ok("tail --stream results-1 --from 1 --count 1")).isEqualTo(rows.subList(0, 2));
             assertUnavailable(local, "--from 1 --to 3", "(not yet written); held: IDs 1 to 2");
             assertThat(local.ok("status"))

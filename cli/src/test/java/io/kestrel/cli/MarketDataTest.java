@@ -45,7 +45,7 @@ final class MarketDataTest extends SharedVenue {
             assertThat(venue.processes.ok("book DEC/USD")).containsExactly("side,price,quantity", "sell,9.95,0.4");
             long id = update.at("/trades/0/id").asLong();
             assertThat(venue.processes.ok("tail --stream book-1 --count 1 --from " + id))
-                    .endsWith(id + "," + (id - 1) + ",traded,5,sell,199,3," + update.at("/trades/0/time_ms") + ","
+                    .endsWith(id + "," + (id - 1) + ",traded,5,sell,199,3," + update.at("/trades/0/time_ms") + ",'"
                             + update.at("/trades/0/trade_id").asText());
 
             json.send("{'type':'unsubscribe','symbol':'DEC/USD'}").expect("{'type':'unsubscribed'}");

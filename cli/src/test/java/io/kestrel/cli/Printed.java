@@ -44,9 +44,11 @@ record Printed(TestCluster local, String moment) {
         }
     }
 
-    /** A list or a stream as CSV, with its header. */
+    /** A list or a stream as CSV, with its header. 0.2.0 printed a trade's ID without the apostrophe. */
     List<String> stored(String name) throws IOException {
-        return Files.readAllLines(folder().resolve(name + ".csv"));
+        return Files.readAllLines(folder().resolve(name + ".csv")).stream()
+                .map(row -> row.replaceAll(",(\\d+-\\d+-\\d+)(?=,|$)", ",'$1"))
+                .toList();
     }
 
     /** Later releases may add columns at the end. */

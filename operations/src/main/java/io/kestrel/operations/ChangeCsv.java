@@ -17,7 +17,8 @@ final class ChangeCsv {
 
     private static String fields(Change.Event event) {
         if (event instanceof Change.Transferred moved) {
-            return Csv.row("transferred", moved.account(), moved.asset(), moved.units(), moved.key());
+            return Csv.row(
+                    "transferred", moved.account(), moved.asset(), moved.units(), new Csv.Reference(moved.key()));
         } else if (event instanceof Change.OpeningBalance held) {
             return Csv.row("opening_balance", held.account(), held.asset(), held.units(), "");
         } else if (event instanceof Change.AssetDefined defined) {

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of one stream into CSV rows. */
 public final class StreamCsv {
@@ -106,7 +107,7 @@ public final class StreamCsv {
         field(row, result.price, fill || amended);
         field(row, amended ? result.open : result.quantity, result.kind != Result.Kind.MISSED);
         time(row, result.timeMs);
-        row.append(',').append(fill ? TradeId.of(sourceGroup, id, result) : "");
+        tradeId(row, fill ? TradeId.of(sourceGroup, id, result) : null);
     }
 
     private void trade(StringBuilder row) {
@@ -119,7 +120,8 @@ public final class StreamCsv {
         field(row, trade.quantity);
         time(row, trade.timeMs);
         boolean detailed = trade.timeMs != 0;
-        row.append(',').append(trade.id()).append(!detailed ? "," : trade.takerBuys ? ",buy" : ",sell");
+        tradeId(row, trade.id());
+        row.append(!detailed ? "," : trade.takerBuys ? ",buy" : ",sell");
         field(row, trade.buyerRequest, detailed);
         field(row, trade.sellerRequest, detailed);
     }
@@ -153,7 +155,15 @@ public final class StreamCsv {
         field(row, change.price, level);
         field(row, change.lots, level);
         time(row, change.timeMs);
-        row.append(',').append(change.timeMs == 0 ? "" : change.tradeId(sourceGroup));
+        tradeId(row, change.timeMs == 0 ? null : change.tradeId(sourceGroup));
+    }
+
+    /** As a {@link Csv.Reference}, without the cost of looking at it. */
+    private static void tradeId(StringBuilder row, @Nullable TradeId id) {
+        row.append(',');
+        if (id != null) {
+            row.append(Csv.GUARD).append(id);
+        }
     }
 
     /** Messages from 0.1.0 have none. */
