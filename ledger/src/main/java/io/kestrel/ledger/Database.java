@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Map;
 import java.util.Properties;
 
 /** Where a ledger keeps the record, and what differs between the kinds of database. */
@@ -49,8 +50,10 @@ abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     /** Keeps the storage that a connection found corrupt under another name, so that the next one starts empty. */
     void setAside(Connection finder) throws SQLException {}
 
-    static Connection open(String url) throws SQLException {
-        return DriverManager.getDriver(url).connect(url, new Properties());
+    static Connection open(String url, Map<String, String> defaults) throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(defaults);
+        return DriverManager.getDriver(url).connect(url, properties);
     }
 
     static void configure(Connection connection, String... settings) throws SQLException {

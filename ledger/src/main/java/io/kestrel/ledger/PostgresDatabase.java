@@ -2,12 +2,38 @@ package io.kestrel.ledger;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A database on a PostgreSQL server. */
 final class PostgresDatabase extends Database {
     static final String PREFIX = "jdbc:postgresql:";
 
     private static final int QUERY_TIMEOUT_MS = 60_000;
+
+    private static final String HOST = "(?:[\\w.-]+|\\[[\\w:.%]+])(?::\\d{1,5})?";
+    private static final String VALUE = "(?:[^&%]|%\\p{XDigit}{2})*+";
+    private static final String SETTING =
+            "(?:(?:ssl)?password=" + VALUE + "|\\w+(?:=(?![^&]*(?i:password)\\W)" + VALUE + ")?)?";
+
+    /**
+     * The driver logs a URL that it cannot parse, and both it and the server repeat a wrong host, database or setting. So
+     * they get only a URL in which a password cannot have run into one of those.
+     */
+    private static final Pattern WELL_FORMED = Pattern.compile(PREFIX + "(?://(?:" + HOST + "(?:," + HOST + ")*/)?)?"
+            + "(?:[^/?&=;:@%]|%\\p{XDigit}{2})*+(?:\\?" + SETTING + "(?:&" + SETTING + ")*)?");
+
+    /**
+     * Ends the session of a ledger that holds a cursor and has stopped talking. If that was in the middle of a batch, no
+     * timeout of the server's applies, and it would keep the lock until TCP gave up, or for good behind a proxy.
+     */
+    private static final String END_SILENT_LEDGERS = """
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE datname = current_database() AND usename = session_user
+              AND application_name = current_setting('application_name')
+              AND wait_event IN ('ClientRead', 'ClientWrite') AND state_change < now() - interval '5s'
+              AND pid IN (SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock'
+                          AND relation IN (to_regclass('cursors'), to_regclass('change_cursors')))""";
 
     private final String url;
 
@@ -17,11 +43,23 @@ final class PostgresDatabase extends Database {
 
     @Override
     Connection connect() throws SQLException {
-        Connection connection = open(url);
+        if (!WELL_FORMED.matcher(url).matches()) {
+            throw new SQLException(
+                    "jdbc_url must look like " + PREFIX + "//HOST[:PORT][,HOST...]/DATABASE?user=NAME&...,"
+                            + " with a % only before two hex digits. It is not shown, as it may hold a password");
+        }
+        // Otherwise the driver takes the first host that answers, although a standby can post nothing.
+        Connection connection = open(url, Map.of("targetServerType", "primary"));
         try {
             connection.setNetworkTimeout(Runnable::run, QUERY_TIMEOUT_MS);
-            // The timeout frees the cursor's row from a frozen ledger, so that a second one can carry on.
-            configure(connection, "SET synchronous_commit = on", "SET idle_in_transaction_session_timeout = '10s'");
+            configure(
+                    connection,
+                    "SET synchronous_commit = on",
+                    // This frees the cursor's row from a frozen ledger, so that a second one can carry on.
+                    "SET idle_in_transaction_session_timeout = '10s'",
+                    // After any failure the ledger connects again, and so comes to the next statement.
+                    "SET lock_timeout = '5s'",
+                    END_SILENT_LEDGERS);
             return connection;
         } catch (SQLException e) {
             connection.close();

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class SqliteDatabase extends Database {
         } catch (IOException e) {
             throw new SQLException("cannot create " + file + ": " + e, e);
         }
-        Connection connection = open(url);
+        Connection connection = open(url, Map.of());
         connections.add(connection);
         try {
             configure(

@@ -1,6 +1,8 @@
 package io.kestrel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +25,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Runs a server of its own from Debian's or Ubuntu's package. Without one it is skipped, except in CI. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -135,7 +141,78 @@ class PostgresTest extends MendingContract {
         }
     }
 
+    @Test
+    void aPredecessorThatFellSilentInTheMiddleOfABatchIsCutOff() throws SQLException {
+        postThrough(10);
+        try (Connection dead = Database.at(url()).connect();
+                Poster poster = poster(CLUSTER, 31)) {
+            Sql.update(dead, "UPDATE cursors SET id = id");
+            // As in a batch, the session is active and waits for its client.
+            dead.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY marks FROM STDIN");
+
+            assertTimeoutPreemptively(Duration.ofSeconds(50), () -> stepUntil(poster, 31));
+        }
+        assertThat(audit()).isEqualTo(whole(31));
+    }
+
+    @Test
+    void aStandbyThatComesFirstInTheUrlIsPassedOver() throws Exception {
+        Path standby = home.resolveSibling(home.getFileName() + "-standby");
+        int standbyPort = freePort();
+        run(
+                "pg_basebackup",
+                standby,
+                "--no-sync",
+                "--checkpoint=fast",
+                "-R",
+                "--dbname=" + url().substring("jdbc:".length()));
+        control("start", standby, standbyPort);
+        var both = new Tables(Database.at(url().replace("//", "//127.0.0.1:" + standbyPort + ",")), CLUSTER);
+
+        try (Poster poster = new Poster(both, new GeneratedBus(31, 0), NOBODY, TRADES)) {
+            assertThat(poster.step().trouble()).isEmpty();
+            stepUntil(poster, 31);
+        } finally {
+            control("stop", standby, standbyPort);
+            IoUtil.delete(standby.toFile(), false);
+        }
+        assertThat(audit()).isEqualTo(whole(31));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "//SERVER?user=ledger&password=hunter2",
+                "//SERVER/postgres/?user=ledger&password=hunter2",
+                "//SERVER99/postgres?user=ledger&password=hunter2",
+                "//ledger:hunter2@SERVER/postgres",
+                "//SERVER/postgres&password=hunter2?user=ledger",
+                "//SERVER/postgres?user=ledger;password=hunter2",
+                "//SERVER/postgres?user=ledger&sslmode=disable?password=hunter2",
+                "//SERVER/postgres?user=ledger&password=hunter2%"
+            })
+    void aMalformedUrlIsRefusedBeforeTheDriverCanRepeatItsPassword(String rest) {
+        Database database = Database.at(PostgresDatabase.PREFIX + rest.replace("SERVER", "127.0.0.1:" + port));
+
+        assertThatThrownBy(database::connect)
+                .hasMessageContaining("jdbc_url must look like")
+                .hasMessageNotContaining("hunter2")
+                .hasNoCause();
+    }
+
+    @Test
+    void aWellFormedUrlMayHoldAnyPassword() throws SQLException {
+        String settings = "&password=a=;?@/password=%26&options=-c%20work_mem=8MB&sslmode=disable&";
+        try (Connection connection = Database.at(url() + settings).connect()) {
+            assertThat(connection.isValid(0)).isTrue();
+        }
+    }
+
     private void control(String action) throws Exception {
+        control(action, home, port);
+    }
+
+    private void control(String action, Path home, int port) throws Exception {
         String options = "-p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories=";
         run("pg_ctl", home, action, "--wait", "--mode=immediate", "--log=" + home.resolve("log"), "-o", options);
     }
