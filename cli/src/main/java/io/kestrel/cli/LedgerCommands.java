@@ -5,6 +5,7 @@ import io.kestrel.ledger.Schema;
 import io.kestrel.ledger.statement.DailyStatement;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Csv;
+import io.kestrel.operations.DayCloser;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.NewLedgers;
 import io.kestrel.operations.NodeProcess;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 final class LedgerCommands {
     private LedgerCommands() {}
 
-    @Command(name = "statement", description = "Print a day's statement of each account as CSV, from the ledger alone.")
+    @Command(name = "statement", description = "Print a day's statement of each account as CSV, from the ledger.")
     static final class PrintStatement extends ClusterCommand {
         private static final DateTimeFormatter TIME =
                 DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX", Locale.ROOT);
@@ -57,7 +58,8 @@ final class LedgerCommands {
                         .write(
                                 record,
                                 cluster.config().groups("oms"),
-                                account == null ? DailyStatement.EVERY_ACCOUNT : account);
+                                account == null ? DailyStatement.EVERY_ACCOUNT : account,
+                                new DayCloser(cluster, record));
                 head(out);
             }
         }

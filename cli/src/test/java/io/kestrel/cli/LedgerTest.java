@@ -13,6 +13,9 @@ import io.kestrel.operations.Setup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,13 +62,29 @@ class LedgerTest {
                             "ledger: its entries add up to each of the cluster's 4 balances");
 
             List<String> balances = local.ok("balances");
+            String finishedDay = statementOfADayThatHasJustEnded();
+            List<String> ledgers = List.of("ledger-1", "ledger-2", "ledger-3");
+            ledgers.forEach(ledger -> local.ok("stop " + ledger));
+            assertThat(local.run(finishedDay).err()).contains("cannot be proved complete", "ledgers are behind");
+            local.ok("up");
+            List<String> statement = local.ok(finishedDay);
             local.ok("down");
-            List<String> statement = local.ok("statement");
+            assertThat(local.ok(finishedDay)).isEqualTo(statement);
             assertThat(cells(statement.stream().filter(row -> row.contains(",closing,")), 0, 1, 12))
                     .containsExactlyInAnyOrderElementsOf(cells(balances.stream().skip(1), 0, 1, 2));
             assertThat(cells(statement.stream(), 0, 2, 4, 5, 6, 7, 8, 9, 10, 11))
                     .contains("1,USD,buy,'1-1-2,ETH-USD,3000.00,1.0000,2,-3000.00,4000.00");
         }
+    }
+
+    /** In a zone whose midnight is the next whole second. */
+    private static String statementOfADayThatHasJustEnded() throws IOException {
+        Instant end = Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
+        int second = end.atOffset(ZoneOffset.UTC).toLocalTime().toSecondOfDay();
+        var zone = ZoneOffset.ofTotalSeconds(second <= 43_200 ? -second : 86_400 - second);
+        assertThat(Await.until(TestCluster.PATIENCE, () -> Instant.now().isAfter(end)))
+                .isTrue();
+        return "statement --date " + end.atOffset(zone).toLocalDate().minusDays(1) + " --zone=" + zone;
     }
 
     private void startWithOneLedger(TestCluster local) throws IOException {

@@ -199,7 +199,7 @@ class RestoreTest {
                         .isGreaterThan(Generations.start(2));
             }
         }
-        assertThat(local.ok("statement --account 21")).anyMatch(row -> row.contains(",2-2-"));
+        assertThat(local.ok("statement --account 21")).anyMatch(row -> row.contains(",'2-2-"));
     }
 
     /** In the groups that are younger than the backup. */

@@ -38,6 +38,11 @@ public final class OmsClient {
         return call(new OmsCall.Admin(identity, change), OmsReply.Done.class);
     }
 
+    /** Ends the days before this time for good. A read key is enough. */
+    public OmsReply.DaysClosed closeDays(long nowMs) {
+        return call(new OmsCall.CloseDays(nowMs), OmsReply.DaysClosed.class);
+    }
+
     /** Sees everything that was committed before the call. */
     public <R extends OmsReply> R query(OmsCall.Query query, Class<R> replyType) {
         return call(query, replyType);

@@ -29,6 +29,9 @@ final class CallRules {
         if (query) {
             return READERS.contains(caller.scope()) ? "" : "a query needs a read or admin key";
         }
+        if (call instanceof OmsCall.CloseDays) {
+            return READERS.contains(caller.scope()) ? "" : "closing days needs a read or admin key";
+        }
         if (call instanceof OmsCall.Admin admin) {
             if (caller.scope() != Scope.ADMIN) {
                 return "a change needs an admin key";

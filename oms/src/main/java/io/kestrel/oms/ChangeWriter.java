@@ -2,7 +2,10 @@ package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
+import io.kestrel.protocol.Streams;
+import io.kestrel.state.LongArray;
 import io.kestrel.stream.Outbox;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -10,9 +13,27 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Writes the changes stream, and keeps each message within a stream's limit. */
-record ChangeWriter(Outbox changes, Outbox trades) {
+final class ChangeWriter {
     private static final int BY_BYTES = 48;
     private static final int ACTION_BYTES = 170;
+
+    private static final int MATCHING_GROUP = 0;
+    private static final int RESULT_ID = 1;
+
+    private final Outbox changes;
+    private final Outbox trades;
+
+    /**
+     * The last fill that is in another group's trades and has yet to be marked, if its matching group is not zero. The mark
+     * waits until something else is applied, so that one serves a whole run of a matching group's results.
+     */
+    private final LongArray unmarked;
+
+    ChangeWriter(OmsState state, Outbox changes, Outbox trades) {
+        this.changes = changes;
+        this.trades = trades;
+        unmarked = state.sinceRules3.array(2);
+    }
 
     /** A change that has been applied, and what it did. */
     void write(AuditEntry entry, List<Change.Event> effects) {
@@ -22,8 +43,54 @@ record ChangeWriter(Outbox changes, Outbox trades) {
     }
 
     void write(long timeMs, long number, Change.Event event) {
-        Change.CODEC.write(new Change(timeMs, trades.lastId(), number, event), changes.begin());
+        write(timeMs, number, event, List.of());
+    }
+
+    void write(long timeMs, long number, Change.Event event, List<Change.Mark> marks) {
+        markMakerFills(timeMs);
+        // Without marks the bytes are those of the second rules, whose listings have a second section.
+        int version = marks.isEmpty() ? 2 : 3;
+        Change.CODEC.write(new Change(timeMs, trades.lastId(), number, event, marks), changes.begin(), version);
         changes.end();
+    }
+
+    /** Only under the third rules. */
+    void mark(long timeMs, Change.Mark mark) {
+        String action = mark instanceof Change.Settled settled
+                ? "settled " + Streams.results(settled.matchingGroup()) + " through " + settled.resultId()
+                : mark instanceof Change.Closed ? "closed the days so far" : "began marks";
+        write(timeMs, 0, new Change.Operated("oms", action), List.of(mark));
+    }
+
+    /** The maker's side of a fill has been settled, and another group publishes the trade. Only under the third rules. */
+    void onMakerFill(int matchingGroup, long resultId) {
+        unmarked.set(MATCHING_GROUP, matchingGroup);
+        unmarked.set(RESULT_ID, resultId);
+    }
+
+    void beforeResults(int matchingGroup, long timeMs) {
+        if (unmarked.get(MATCHING_GROUP) != matchingGroup) {
+            markMakerFills(timeMs);
+        }
+    }
+
+    OmsReply.DaysClosed ends() {
+        return new OmsReply.DaysClosed(changes.lastId(), trades.lastId());
+    }
+
+    private void markMakerFills(long timeMs) {
+        int matchingGroup = (int) unmarked.get(MATCHING_GROUP);
+        if (matchingGroup != 0) {
+            forgetMakerFills();
+            mark(timeMs, new Change.Settled(matchingGroup, unmarked.get(RESULT_ID)));
+        }
+    }
+
+    /** For an opening, which says itself how far the group has settled. */
+    void forgetMakerFills() {
+        if (unmarked.get(MATCHING_GROUP) != 0) {
+            unmarked.set(MATCHING_GROUP, 0);
+        }
     }
 
     /** No key that can be issued has a subject that is cut short. */

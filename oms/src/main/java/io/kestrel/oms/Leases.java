@@ -40,6 +40,11 @@ final class Leases {
         return (int) fields.get(COUNT);
     }
 
+    /** That of the last entry that had one. */
+    long logTimeMs() {
+        return fields.get(LOG_TIME_MS);
+    }
+
     void grant(long gateway) {
         if (indexOf(gateway) == count()) {
             int count = (int) fields.add(COUNT, 1);

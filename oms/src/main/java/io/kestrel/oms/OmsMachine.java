@@ -51,6 +51,7 @@ public final class OmsMachine implements Machine {
     private final Settlement settlement;
     private final Administration administration;
     private final Opening opening;
+    private final Closings closings;
     private final Queries queries;
     /** Names already checked, since every block asks. */
     private final Set<String> receiptStreams = new HashSet<>();
@@ -67,10 +68,11 @@ public final class OmsMachine implements Machine {
         leases = sessions.leases();
         intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
         Outbox trades = outboxes.named(Streams.trades(group));
-        settlement = new Settlement(group, state, receipts, reporter, trades);
-        ChangeWriter changes = new ChangeWriter(outboxes.named(Streams.changes(group)), trades);
+        ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
+        settlement = new Settlement(group, state, receipts, reporter, trades, changes);
         administration = new Administration(state, treasury, sessions, matching, changes);
         opening = new Opening(state, changes, this::settledThrough);
+        closings = new Closings(state, changes, this::settledThrough);
         queries = new Queries(group, state, receipts, reporter, treasury);
     }
 
@@ -175,7 +177,7 @@ public final class OmsMachine implements Machine {
 
     @Override
     public NodeMessage.@Nullable Refusal onExcerpt(String stream, Excerpt excerpt) {
-        return settlement.onResults(matchingGroup(stream, RESULTS), excerpt);
+        return settlement.onResults(matchingGroup(stream, RESULTS), excerpt, leases.logTimeMs());
     }
 
     @Override
@@ -201,6 +203,10 @@ public final class OmsMachine implements Machine {
     @Override
     public String vet(Identity caller, boolean query, DirectBuffer body) {
         OmsCall call = OmsCall.CODEC.decode(body);
+        if (call instanceof OmsCall.CloseDays && !state.venue.hasRules3()) {
+            // A follower of an earlier release could not apply it.
+            return "closing days needs version 3 of the rules";
+        }
         return isRevoked(caller) ? "this key is revoked" : CallRules.objection(caller, query, call);
     }
 
@@ -214,6 +220,8 @@ public final class OmsMachine implements Machine {
             if (admin.change() instanceof OmsChange.SetRules set && set.version() >= state.venue.rulesVersion()) {
                 startRules(set.version(), timeMs);
             }
+        } else if (call instanceof OmsCall.CloseDays close && state.venue.hasRules3()) {
+            reply = closings.close(close, timeMs);
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.notes());
             reply = error.isEmpty() ? state.notebooks.room() : new OmsReply.Failed(error);
@@ -248,6 +256,8 @@ public final class OmsMachine implements Machine {
             state.startRules2();
             new ListingDraft(state).startRules2();
             opening.start(Change.Cause.START, timeMs);
+        } else if (before < 3 && version >= 3) {
+            closings.beginMarks(timeMs);
         }
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Opening {
         section = 0;
         row = 0;
         balances = 0;
+        changes.forgetMakerFills();
         write(new Change.OpeningStarted(cause));
         resume();
     }
@@ -62,7 +64,8 @@ final class Opening {
             }
         }
         if (!isPaused()) {
-            write(new Change.OpeningEnded(balances));
+            List<Change.Mark> marks = state.venue.hasRules3() ? List.of(new Change.MarksBegin()) : List.of();
+            changes.write(timeMs, 0, new Change.OpeningEnded(balances), marks);
         }
     }
 

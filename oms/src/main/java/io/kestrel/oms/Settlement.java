@@ -27,12 +27,14 @@ final class Settlement {
     private final Receipts receipts;
     private final Reporter reporter;
     private final Outbox trades;
+    private final ChangeWriter changes;
 
     private final ResultReader results;
     private final ResultLookahead lookahead;
     private final Trade trade = new Trade();
 
-    Settlement(int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades) {
+    Settlement(
+            int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades, ChangeWriter changes) {
         results = new ResultReader(omsGroup, state.memory);
         accounts = state.accounts;
         venue = state.venue;
@@ -44,6 +46,7 @@ final class Settlement {
         this.receipts = receipts;
         this.reporter = reporter;
         this.trades = trades;
+        this.changes = changes;
         lookahead = new ResultLookahead(state);
     }
 
@@ -53,7 +56,7 @@ final class Settlement {
     }
 
     /** Results wait for the receipts before them, so that an answer always precedes its executions. */
-    NodeMessage.@Nullable Refusal onResults(int group, Excerpt excerpt) {
+    NodeMessage.@Nullable Refusal onResults(int group, Excerpt excerpt, long timeMs) {
         long lastSequence = results.open(group, excerpt);
         if (lastSequence == ResultReader.BROKEN) {
             return NodeMessage.Refusal.INCOMPLETE;
@@ -62,6 +65,7 @@ final class Settlement {
             return NodeMessage.Refusal.NOT_WANTED;
         }
         for (int count = results.readSome(); count > 0; count = results.readSome()) {
+            changes.beforeResults(group, timeMs);
             lookahead.run(results.next, count);
             apply(group, count);
         }
@@ -79,10 +83,13 @@ final class Settlement {
                 venue.count(Venue.STRAY_RESULTS);
                 named += result.kind == FlatResult.FILL ? 1 : 0;
             } else if (result.kind == FlatResult.FILL) {
-                if (settle(named, result, false, group, results.ids[at])) {
+                boolean holdsTaker = settle(named, result, false, group, results.ids[at]);
+                if (holdsTaker) {
                     emitTrade(group, results.ids[at], result);
                 }
-                settle(++named, result, true, group, results.ids[at]);
+                if (settle(++named, result, true, group, results.ids[at]) && !holdsTaker && venue.hasRules3()) {
+                    changes.onMakerFill(group, results.ids[at]);
+                }
             } else {
                 onOtherResult(named, result, group);
             }

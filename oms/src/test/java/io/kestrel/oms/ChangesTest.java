@@ -130,6 +130,27 @@ class ChangesTest {
                 .isEqualTo(new OmsReply.Failed("a transfer's key has at most 192 bytes of UTF-8"));
     }
 
+    @Test
+    void aReaderClosesDaysOnceASecondAndOnlyIfItsClockAgrees() {
+        var reader = new Identity(Scope.READ, "desk", 1);
+        var close = new OmsCall.CloseDays(oms.timeMs);
+        oms.apply(new OmsChange.SetRules(2));
+        oms.apply(new OmsChange.Transfer("a", List.of(new Movement(1, 0, 100), new Movement(2, 1, 9))));
+        trade();
+        assertThat(oms.machine.vet(reader, false, OmsCall.CODEC.encode(close))).contains("version 3");
+        assertThat(changes()).flatMap(Change::marks).isEmpty();
+        oms.apply(new OmsChange.SetRules(3));
+        assertThat(changes()).flatMap(Change::marks).containsExactly(new Change.Settled(1, 1), new Change.MarksBegin());
+
+        assertThat(oms.machine.vet(KEY, false, OmsCall.CODEC.encode(close))).contains("needs a read or admin key");
+        for (long wrongMs : List.of(oms.timeMs + 61_000, oms.timeMs - 61_000, Long.MIN_VALUE)) {
+            assertThat(oms.command(reader, new OmsCall.CloseDays(wrongMs))).isInstanceOf(OmsReply.Failed.class);
+        }
+        assertThat(oms.command(reader, close)).isEqualTo(new OmsReply.DaysClosed(readId + 2, 1));
+        assertThat(oms.command(reader, close)).isEqualTo(new OmsReply.DaysClosed(readId + 2, 1));
+        assertThat(changes()).flatMap(Change::marks).containsExactly(new Change.Settled(1, 1), new Change.Closed());
+    }
+
     /** What a new leader's first entry writes. */
     private List<Change.Event> leadIn(long era) {
         TestStream stream = oms.stream(Streams.changes(1));

@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import java.util.List;
 
 /**
  * One message of a changes stream: whatever, apart from a trade, changes a balance or a right in an order-management
@@ -12,13 +13,44 @@ import io.kestrel.platform.Identity;
  *
  * @param timeMs the Unix time of the group's log entry
  * @param afterTradeId the last ID of the same group's trades stream at that moment
- * @param number the change's entry in the audit trail, shared by all its messages; zero in an opening
+ * @param number the change's entry in the audit trail, shared by all its messages; zero in an opening or a mark
+ * @param marks at most one. Readers that only add up balances need none, so they come with an event that moves nothing
  */
-public record Change(long timeMs, long afterTradeId, long number, Event event) {
+public record Change(
+        long timeMs,
+        long afterTradeId,
+        long number,
+        Event event,
+        @Since(3) List<Mark> marks) {
     public static final Codec<Change> CODEC = Codec.of(Change.class);
 
     /** The most UTF-8 bytes of a transfer's key or a key's subject, so that every message fits in 255. */
     public static final int MAX_NAME_BYTES = 192;
+
+    public Change(long timeMs, long afterTradeId, long number, Event event) {
+        this(timeMs, afterTradeId, number, event, List.of());
+    }
+
+    /** What a statement needs to order a group's entries and to end its days. */
+    public sealed interface Mark {}
+
+    /**
+     * From here to the next opening, the group marks the fills of which it holds only the maker, and which are therefore
+     * in another group's trades. A {@link Settled} follows them before any change or other matching group's fill does.
+     */
+    @Tag(1)
+    public record MarksBegin() implements Mark {}
+
+    /** The group has applied this matching group's results through this one. */
+    @Tag(2)
+    public record Settled(int matchingGroup, long resultId) implements Mark {}
+
+    /**
+     * A reader's clock agreed with this change's time, so the days before it are over. It follows a {@link Settled} for
+     * each matching group.
+     */
+    @Tag(3)
+    public record Closed() implements Mark {}
 
     /** What happened. */
     public sealed interface Event {}

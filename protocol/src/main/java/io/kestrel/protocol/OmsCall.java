@@ -35,6 +35,16 @@ public sealed interface OmsCall {
     @Tag(40)
     record SetMemory(long stateBytes, long matchingOrders, int matchingGroups) implements OmsCall {}
 
+    /**
+     * From any reader: writes a {@link Change.Closed}, if the group's time is near the reader's. Answered with {@link
+     * OmsReply.DaysClosed}.
+     */
+    @Tag(60)
+    record CloseDays(long readerTimeMs) implements OmsCall {
+        /** The version of the rules that it needs. */
+        public static final int RULES = 3;
+    }
+
     /** Changes nothing, and needs a read, admin or node key. Pages start after a key: 0 for the first page. */
     sealed interface Query extends OmsCall {}
 

@@ -160,6 +160,10 @@ public sealed interface OmsReply {
     @Tag(20)
     record NotesStored(long freeBytes, long capacityBytes) implements OmsReply {}
 
+    /** Where the group's changes and trades end. They hold a {@link Change.Closed} of the present second. */
+    @Tag(60)
+    record DaysClosed(long changeId, long tradeId) implements OmsReply {}
+
     /** An account's counters, the limits that apply to it, and the serial of the key that last logged in. */
     record Account(
             int account,

@@ -1,13 +1,15 @@
 package io.kestrel.ledger.statement;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Change;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Locale;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
@@ -17,11 +19,18 @@ public final class DailyStatement {
     /** In place of an account's number. */
     public static final int EVERY_ACCOUNT = 0;
 
-    private final long startMs;
-    private final long endMs;
-    private final long nowMs;
+    /** Groups close one after the other, and each must have passed the results at which the others closed. */
+    private static final int MOST_CLOSINGS = 3;
+
+    private final GroupDay.Day day;
     private final Consumer<Line> out;
-    private final Long2LongHashMap openings = new Long2LongHashMap(0);
+
+    /** Has every group write a {@link Change.Closed}, and waits until the record has them. */
+    @FunctionalInterface
+    public interface Closer {
+        /** Returns why it could not, or empty. */
+        String close();
+    }
 
     /**
      * One line. The reference is a trade's ID or a transfer's key, and the four fields after it are a trade's.
@@ -42,70 +51,113 @@ public final class DailyStatement {
             long units,
             long balance) {}
 
-    public DailyStatement(LocalDate day, ZoneId zone, Instant now, Consumer<Line> out) {
-        this.startMs = day.atStartOfDay(zone).toInstant().toEpochMilli();
-        this.endMs = day.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli();
-        // A reader that asks for a day which has not begun may have the wrong clock itself.
-        this.nowMs = now.toEpochMilli() < startMs ? Long.MAX_VALUE : now.toEpochMilli();
+    public DailyStatement(LocalDate date, ZoneId zone, Instant now, Consumer<Line> out) {
+        this.day = new GroupDay.Day(
+                date.atStartOfDay(zone).toInstant().toEpochMilli(),
+                date.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli(),
+                now.toEpochMilli());
         this.out = out;
     }
 
-    /** Gives the lines by account, asset and time, once the whole record has been read. For one use. */
+    /** From the record as it is. */
     public void write(RecordSource record, int omsGroups, int account) {
-        Timelines timelines = new Timelines();
-        if (!write(record, omsGroups, account, timelines, () -> timelines.settle(nowMs))) {
-            openings.clear();
-            write(record, omsGroups, account, timelines, () -> false);
+        write(record, omsGroups, account, () -> "order management was not asked to close it");
+    }
+
+    /**
+     * Gives the lines by account and asset, in the order in which they were applied, once the whole record has been read.
+     * A finished day is closed first, if it has not been. Throws a {@link KestrelException}, having given no line, unless
+     * the record then proves it complete.
+     */
+    public void write(RecordSource record, int omsGroups, int account, Closer closer) {
+        List<Outline> outlines = Outline.read(record, omsGroups);
+        boolean close = day.isFinished() && !outlines.stream().allMatch(group -> group.isClosedThrough(day.endMs()));
+        for (int closings = 0; ; close = true) {
+            String refusal = "";
+            if (close) {
+                closings++;
+                refusal = closer.close();
+                outlines = Outline.read(record, omsGroups);
+            }
+            String doubt = writeUnlessInDoubt(record, outlines, account);
+            if (doubt.isEmpty()) {
+                return;
+            }
+            if (!day.isFinished() || !refusal.isEmpty() || closings == MOST_CLOSINGS) {
+                throw new KestrelException(
+                        "the day cannot be proved complete: " + doubt + (refusal.isEmpty() ? "" : "; " + refusal));
+            }
         }
     }
 
-    /** Gives no lines, and returns false, if the entries turn out to be misdated. */
-    private boolean write(
-            RecordSource record, int omsGroups, int account, Timelines timelines, BooleanSupplier misdated) {
-        try (SortedEntries day = new SortedEntries()) {
-            Books books = Books.read(record, omsGroups, endMs, timelines, entry -> {
-                if (entry.timeMs() >= endMs || (account != EVERY_ACCOUNT && entry.account() != account)) {
-                    return;
-                }
-                if (entry.timeMs() < startMs) {
-                    Period.add(openings, Entry.holding(entry.account(), entry.asset()), entry.units());
-                } else {
-                    day.add(entry);
-                }
-            });
-            if (misdated.getAsBoolean()) {
-                return false;
+    private String writeUnlessInDoubt(RecordSource record, List<Outline> outlines, int account) {
+        var openings = new Long2LongHashMap(0);
+        try (SortedEntries entries = new SortedEntries()) {
+            Consumer<Entry> earlier = only(account, entry -> Accounts.add(openings, entry.holding(), entry.units()));
+            List<GroupDay> groups = outlines.stream()
+                    .map(group -> new GroupDay(record, outlines, group, day, earlier, only(account, entries::add)))
+                    .toList();
+            groups.forEach(GroupDay::read);
+            if (groups.stream().noneMatch(GroupDay::hasBegun)) {
+                throw new IllegalArgumentException("the ledger has no balances from before " + firstOpening(outlines));
             }
-            if (endMs <= books.startMs()) {
-                throw new IllegalArgumentException(
-                        "the ledger has no balances from before " + Instant.ofEpochMilli(books.startMs()));
+            for (GroupDay group : groups) {
+                String doubt = group.doubt(groups);
+                if (!doubt.isEmpty()) {
+                    return doubt;
+                }
             }
-            if (account != EVERY_ACCOUNT && !books.knows(account)) {
+            if (account != EVERY_ACCOUNT && outlines.stream().noneMatch(group -> group.knows(account))) {
                 throw new IllegalArgumentException("the ledger has no funds of account " + account + ", on any day");
             }
-            for (long holding : holdings(day)) {
-                write(books, holding, day);
+            for (long holding : holdings(openings, entries)) {
+                write(holding, openings.get(holding), entries, groups);
             }
-            return true;
+            return "";
         } catch (SQLException e) {
             throw SortedEntries.failure(e);
         }
     }
 
-    private long[] holdings(SortedEntries day) {
-        return Stream.concat(openings.keySet().stream(), day.holdings().stream())
+    private static Consumer<Entry> only(int account, Consumer<Entry> entries) {
+        return entry -> {
+            if (account == EVERY_ACCOUNT || Entry.account(entry.holding()) == account) {
+                entries.accept(entry);
+            }
+        };
+    }
+
+    private static Instant firstOpening(List<Outline> outlines) {
+        return Instant.ofEpochMilli(outlines.stream()
+                .mapToLong(group -> group.periods.get(0).start.timeMs())
+                .min()
+                .orElseThrow());
+    }
+
+    private static long[] holdings(Long2LongHashMap openings, SortedEntries entries) {
+        return Stream.concat(openings.keySet().stream(), entries.holdings().stream())
                 .mapToLong(Long::longValue)
                 .sorted()
                 .distinct()
                 .toArray();
     }
 
-    private void write(Books books, long holding, SortedEntries day) throws SQLException {
+    private static Accounts holder(int account, List<GroupDay> groups) {
+        return groups.stream()
+                .map(GroupDay::accounts)
+                .filter(accounts -> accounts != null && accounts.period.accounts.contains(account))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void write(long holding, long opening, SortedEntries entries, List<GroupDay> groups) throws SQLException {
         int account = Entry.account(holding);
-        Asset asset = books.asset(account, Entry.asset(holding), endMs);
-        long balance = openings.get(holding);
-        out.accept(new Line(account, asset, Instant.ofEpochMilli(startMs), "opening", "", "", "", "", "", 0, balance));
-        for (Entry entry = day.next(holding); entry != null; entry = day.next(holding)) {
+        long balance = opening;
+        Entry entry = entries.next(holding);
+        Asset asset = (entry == null ? holder(account, groups) : entry.accounts()).asset(Entry.asset(holding));
+        out.accept(midnight(account, asset, day.startMs(), "opening", balance));
+        for (; entry != null; entry = entries.next(holding)) {
+            asset = entry.accounts().asset(Entry.asset(holding));
             Entry.Reason reason = entry.reason().get();
             balance += entry.units();
             out.accept(new Line(
@@ -121,6 +173,10 @@ public final class DailyStatement {
                     entry.units(),
                     balance));
         }
-        out.accept(new Line(account, asset, Instant.ofEpochMilli(endMs), "closing", "", "", "", "", "", 0, balance));
+        out.accept(midnight(account, asset, day.endMs(), "closing", balance));
+    }
+
+    private static Line midnight(int account, Asset asset, long timeMs, String kind, long balance) {
+        return new Line(account, asset, Instant.ofEpochMilli(timeMs), kind, "", "", "", "", "", 0, balance);
     }
 }

@@ -2,8 +2,12 @@ package io.kestrel.ledger.statement;
 
 import java.util.function.Supplier;
 
-/** One movement of one account's holding of one asset. The reason can be asked for only while it is being visited. */
-record Entry(long timeMs, int account, int asset, long units, Supplier<Reason> reason) {
+/**
+ * One movement of one account's holding of one asset. The reason can be asked for only while it is being visited.
+ *
+ * @param accounts those in which the asset's number has its meaning
+ */
+record Entry(long timeMs, long holding, Accounts accounts, long units, Supplier<Reason> reason) {
     enum Kind {
         /** What the account held when the record began. */
         BROUGHT_FORWARD,
@@ -13,17 +17,7 @@ record Entry(long timeMs, int account, int asset, long units, Supplier<Reason> r
         DEPOSIT,
         BUY,
         SELL,
-        WITHDRAWAL;
-
-        /** Orders the entries of one millisecond, so that funds arrive before they are spent. */
-        int rank() {
-            return switch (this) {
-                case BROUGHT_FORWARD, RESTORE, FORCED_ADMISSION -> 0;
-                case DEPOSIT -> 1;
-                case BUY, SELL -> 2;
-                case WITHDRAWAL -> 3;
-            };
-        }
+        WITHDRAWAL
     }
 
     /**

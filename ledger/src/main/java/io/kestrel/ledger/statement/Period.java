@@ -1,34 +1,35 @@
 package io.kestrel.ledger.statement;
 
-import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Trade;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** One order-management group's history from an opening to the next. */
+/** What an {@link Outline} knows of one order-management group's history from an opening to the next. */
 final class Period {
     final Change start;
-    final long startId;
+    final int generation;
     final Entry.Kind kind;
-    final Int2ObjectHashMap<Asset> assets = new Int2ObjectHashMap<>();
+
+    /** Those that had funds at some time. A restore may free an account's number for another group. */
+    final IntHashSet accounts = new IntHashSet();
+
+    /** Each instrument as it was first listed. */
     final Int2ObjectHashMap<Change.Listed> listings = new Int2ObjectHashMap<>();
 
     /** By matching group, the last result that the opening includes. */
-    final Long2LongHashMap settledThrough = new Long2LongHashMap(0);
+    final Long2LongHashMap included = new Long2LongHashMap(0);
 
-    /** By holding. An absent one is zero. */
-    final Long2LongHashMap opening = new Long2LongHashMap(0);
-
-    final Long2LongHashMap closing = new Long2LongHashMap(0);
-
-    /** Whether all of the opening has been read. */
-    boolean opened;
+    /** By matching group, the last result that was applied before marks began. Null if they have not. */
+    @Nullable
+    Long2LongHashMap unmarked;
 
     Period(long startId, Change start, Change.Cause cause) {
-        this.startId = startId;
         this.start = start;
+        this.generation = Generations.of(startId);
         this.kind = switch (cause) {
             case START -> Entry.Kind.BROUGHT_FORWARD;
             case RESTORE -> Entry.Kind.RESTORE;
@@ -38,16 +39,11 @@ final class Period {
 
     /** A restore's opening says nothing of a matching group that only an earlier generation had. */
     boolean follows(Trade trade) {
-        return trade.resultId <= settledThrough.get(trade.matchingGroup)
-                || (kind == Entry.Kind.RESTORE && trade.generation < Generations.of(startId));
+        return trade.resultId <= included.get(trade.matchingGroup)
+                || (kind == Entry.Kind.RESTORE && trade.generation < generation);
     }
 
-    static void add(Long2LongHashMap balances, long holding, long units) {
-        long sum = balances.get(holding) + units;
-        if (sum == 0) {
-            balances.remove(holding);
-        } else {
-            balances.put(holding, sum);
-        }
+    boolean holdsASideOf(Trade trade) {
+        return accounts.contains(trade.buyer) || accounts.contains(trade.seller);
     }
 }

@@ -7,28 +7,32 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts a day's entries by holding and time, in a temporary SQLite file, as they need not fit in memory. */
+/** Sorts a day's entries by holding, keeping their order, in a temporary SQLite file, as they need not fit in memory. */
 final class SortedEntries implements AutoCloseable {
     private static final int BATCH_ROWS = 10_000;
 
     private final Connection connection = DriverManager.getConnection("jdbc:sqlite:");
     private final PreparedStatement insert;
     private final LongHashSet holdings = new LongHashSet();
+    private final List<Accounts> accounts = new ArrayList<>();
     private long rows;
     private @Nullable ResultSet sorted;
     private boolean more;
 
     SortedEntries() throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute("CREATE TABLE entries"
-                    + " (holding, time_ms, rank, units, kind, reference, instrument, price, quantity, request)");
+            statement.execute(
+                    "CREATE TABLE entries"
+                            + " (holding, time_ms, generation, units, kind, reference, instrument, price, quantity, request, accounts)");
         }
         connection.setAutoCommit(false);
-        insert = connection.prepareStatement("INSERT INTO entries VALUES (?" + ", ?".repeat(9) + ")");
+        insert = connection.prepareStatement("INSERT INTO entries VALUES (?" + ", ?".repeat(10) + ")");
     }
 
     static KestrelException failure(SQLException cause) {
@@ -36,13 +40,16 @@ final class SortedEntries implements AutoCloseable {
     }
 
     void add(Entry entry) {
-        long holding = Entry.holding(entry.account(), entry.asset());
+        long holding = entry.holding();
+        if (!accounts.contains(entry.accounts())) {
+            accounts.add(entry.accounts());
+        }
         holdings.add(holding);
         Entry.Reason reason = entry.reason().get();
         try {
             insert.setLong(1, holding);
             insert.setLong(2, entry.timeMs());
-            insert.setInt(3, reason.kind().rank());
+            insert.setInt(3, entry.accounts().period.generation);
             insert.setLong(4, entry.units());
             insert.setString(5, reason.kind().name());
             insert.setString(6, reason.reference());
@@ -50,6 +57,7 @@ final class SortedEntries implements AutoCloseable {
             insert.setString(8, reason.price());
             insert.setString(9, reason.quantity());
             insert.setString(10, reason.order());
+            insert.setInt(11, accounts.indexOf(entry.accounts()));
             insert.addBatch();
             if (++rows % BATCH_ROWS == 0) {
                 insert.executeBatch();
@@ -68,9 +76,10 @@ final class SortedEntries implements AutoCloseable {
     Entry next(long holding) throws SQLException {
         if (sorted == null) {
             insert.executeBatch();
+            // Groups are read in turn, and an account can be in another one after a restore.
             sorted = connection
                     .createStatement()
-                    .executeQuery("SELECT * FROM entries ORDER BY holding, time_ms, rank, rowid");
+                    .executeQuery("SELECT * FROM entries ORDER BY holding, generation, rowid");
             more = sorted.next();
         }
         if (!more || sorted.getLong(1) != holding) {
@@ -83,8 +92,8 @@ final class SortedEntries implements AutoCloseable {
                 sorted.getString(8),
                 sorted.getString(9),
                 sorted.getString(10));
-        var entry = new Entry(
-                sorted.getLong(2), Entry.account(holding), Entry.asset(holding), sorted.getLong(4), () -> reason);
+        var entry =
+                new Entry(sorted.getLong(2), holding, accounts.get(sorted.getInt(11)), sorted.getLong(4), () -> reason);
         more = sorted.next();
         return entry;
     }

@@ -18,12 +18,15 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +40,8 @@ class DailyStatementTest {
     private final List<List<Change>> changes = List.of(new ArrayList<>(), new ArrayList<>());
     private final List<List<Trade>> trades = List.of(new ArrayList<>(), new ArrayList<>());
     private long nowMs = NOON + 1_000 * DAY_MS;
+    private int groups = 2;
+    private long lostTrades;
 
     @Test
     void aDayOpensWithTheEarlierDaysAndClosesWithItsOwnEntries() {
@@ -49,6 +54,7 @@ class DailyStatementTest {
         trade(2, NOON + DAY_MS, 2, 5_000);
         change(1, NOON + DAY_MS, new Change.Transferred("out", 0, 1, 1, USD, -100));
         trade(1, NOON + 2 * DAY_MS, 3, 1);
+        close(NOON + 10 * DAY_MS);
 
         assertThat(statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1))
                 .containsExactly(
@@ -82,6 +88,7 @@ class DailyStatementTest {
         open(2, NOON, Change.Cause.START, 1, new Change.OpeningBalance(2, ETH, 30_000));
         trade(1, NOON + 1, 3, 10_000);
         open(1, NOON + 2, cause, 3, new Change.OpeningBalance(1, USD, 400_000));
+        close(NOON + DAY_MS);
 
         assertThat(statement(MONDAY, ZoneOffset.UTC, 1))
                 .startsWith(
@@ -105,55 +112,264 @@ class DailyStatementTest {
         trade(1, NOON, 1, 1);
         assertThatThrownBy(() -> Books.read(source(), 2)).hasMessageContaining("the funds of account 2");
 
-        RecordSource withGap = (stream, afterId) -> stream.equals("trades-1") && afterId == 0
-                ? new Piece.Missing(new Gap(Position.START, new Position(1, 0), Gap.Cause.LOST))
-                : source().read(stream, afterId);
-        assertThatThrownBy(() -> Books.read(withGap, 2)).hasMessageContaining("depend on IDs 1 to 1 of trades-1");
+        lostTrades = 1;
+        assertThatThrownBy(() -> Books.read(source(), 2)).hasMessageContaining("depend on IDs 1 to 1 of trades-1");
     }
 
+    @Test
+    void aFinishedDayIsProvedCompleteOrFails() {
+        oneGroup();
+        transfer(NOON + 1, "out", -900_000);
+        nowMs = NOON + 2;
+        assertThat(monday()).contains("1 USD closing 1000.00");
+
+        nowMs = NOON + DAY_MS;
+        assertThatThrownBy(this::monday).hasMessageContaining("cannot be proved complete");
+        // Tuesday's trade does not show that Monday's last transfer has been posted.
+        trade(1, nowMs - 2, 1, 1);
+        assertThatThrownBy(this::monday).hasMessageContaining("cannot be proved complete");
+
+        // Nor does Tuesday's transfer show it of the trades.
+        transfer(nowMs - 1, "in", 1);
+        Trade unposted = trades.get(0).remove(0);
+        assertThatThrownBy(this::monday).hasMessageContaining("cannot be proved complete");
+        trades.get(0).add(unposted);
+        assertThat(monday()).contains("1 USD closing 1000.00");
+    }
+
+    @Test
+    void aQuietDayIsClosedOnceByItsFirstReader() {
+        oneGroup();
+        nowMs = NOON + DAY_MS;
+        List<String> first = closedAndRead(MONDAY);
+        int written = changes.get(0).size();
+        assertThat(first)
+                .containsExactly(
+                        "1 USD opening 0.00", "1 USD brought_forward 10000.00 10000.00", "1 USD closing 10000.00");
+
+        transfer(NOON + 1, "misdated", 100);
+        assertThat(closedAndRead(MONDAY)).isEqualTo(first);
+        assertThat(changes.get(0)).hasSize(written + 1);
+        assertThat(closedAndRead(MONDAY.plusDays(1))).contains("1 USD deposit misdated 1.00 10001.00");
+    }
+
+    @Test
+    void aDayWaitsForTheTradesThatAnotherGroupPublishes() {
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        close(NOON + 1);
+        mark(1, NOON + DAY_MS, new Change.Settled(1, 7));
+        mark(1, NOON + DAY_MS, new Change.Closed());
+        mark(2, NOON + DAY_MS, new Change.Closed());
+        assertThatThrownBy(this::monday).hasMessageContaining("the trades of oms-2 through ID 7 of results-1");
+
+        trade(2, NOON + 2, 7, 10_000);
+        assertThat(monday()).contains("1 USD closing 7000.00");
+        // The seller's group settled it after its day was closed.
+        assertThat(statement(MONDAY, ZoneOffset.UTC, 2)).contains("2 ETH closing 5.0000");
+    }
+
+    /** Group 2's trade is not placed by a record of the second rules. */
+    @ParameterizedTest
+    @CsvSource({"1,-300", "1,300", "2,-300", "2,300"})
+    void fundsArriveBeforeTheyAreSpentWhateverMatchingsClocksSay(int takersGroup, long skewMs) {
+        open(1, NOON - DAY_MS, Change.Cause.START, 0);
+        open(2, NOON - DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        transfer(NOON, "in", 300_000);
+        trade(takersGroup, NOON + 1 + skewMs, 1, 10_000);
+        change(1, NOON + 2, new Change.Transferred("out", 0, 1, 1, ETH, -10_000));
+        close(NOON + DAY_MS);
+
+        assertThat(monday())
+                .containsExactly(
+                        "1 USD opening 0.00",
+                        "1 USD deposit in 3000.00 3000.00",
+                        "1 USD buy 1-1-1 ETH-USD 3000 1.0000 71 -3000.00 0.00",
+                        "1 USD closing 0.00",
+                        "1 ETH opening 0.0000",
+                        "1 ETH buy 1-1-1 ETH-USD 3000 1.0000 71 1.0000 1.0000",
+                        "1 ETH withdrawal out -1.0000 0.0000",
+                        "1 ETH closing 0.0000");
+    }
+
+    /** Each day is read in the first hour after it, as a back office would, and again at the end. */
     @ParameterizedTest
     @ValueSource(longs = {365 * DAY_MS, -365 * DAY_MS, 2 * DAY_MS, -2 * DAY_MS})
-    void entriesOfAWrongHourStayOnTheirDayWheneverItIsPrinted(long errorMs) {
-        open(1, NOON - 5 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
-        open(2, NOON - 5 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
-        long resultId = 0;
+    void entriesOfAWrongHourStayOnTheirDayAndNoFinishedDayChanges(long errorMs) {
+        groups = 1;
+        open(
+                1,
+                NOON - 5 * DAY_MS,
+                Change.Cause.START,
+                0,
+                new Change.OpeningBalance(1, USD, 1_000_000),
+                new Change.OpeningBalance(2, ETH, 50_000));
+        Map<LocalDate, List<String>> printed = new HashMap<>();
         for (int hour = -100; hour <= 100; hour++) {
-            long timeMs = NOON + hour * 3_600_000L + (hour == 0 ? errorMs : 0);
-            trade(1, timeMs, ++resultId, 1);
-            change(1, timeMs, new Change.Transferred("in" + hour, 0, 1, 1, USD, 100));
             nowMs = NOON + hour * 3_600_000L;
-            if (hour >= 0) {
-                long hoursThroughMonday = 101L + Math.min(hour, 11);
-                assertThat(statement(MONDAY, ZoneOffset.UTC, 1))
-                        .contains("1 USD opening " + dollars(88), "1 USD closing " + dollars(hoursThroughMonday));
-            }
+            long timeMs = nowMs + (hour == 0 ? errorMs : 0);
+            trade(1, timeMs, hour + 101L, 1);
+            transfer(timeMs, "in" + hour, 100);
+            LocalDate today = LocalDate.ofEpochDay(nowMs / DAY_MS);
+            assertThat(closedAndRead(today)).contains("1 USD closing " + dollars(hour + 101L));
+            printed.computeIfAbsent(today.minusDays(1), this::closedAndRead);
         }
+        assertThat(printed.get(MONDAY)).contains("1 USD opening " + dollars(88), "1 USD closing " + dollars(112));
+        printed.forEach((day, lines) -> assertThat(closedAndRead(day)).isEqualTo(lines));
+    }
+
+    @Test
+    void clocksThatFallBackDoNotRewriteARecordThatWasNeverClosed() {
+        oneGroup();
+        transfer(NOON + DAY_MS, "tuesday", 500);
+        transfer(NOON + 2 * DAY_MS, "wednesday", 20);
+        List<List<String>> before = List.of(monday(), statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1));
+
+        trade(1, NOON, 1, 1);
+        IntStream.range(0, 3).forEach(step -> transfer(NOON + step * 180_000L, "misdated" + step, 1));
+        assertThat(List.of(monday(), statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1)))
+                .isEqualTo(before);
+    }
+
+    @Test
+    void anEntryFromTheFutureProvesNothingUntilAClosingOverrulesIt() {
+        oneGroup();
+        transfer(NOON + 365 * DAY_MS, "ahead", 100);
+        transfer(NOON + DAY_MS, "tuesday", 200);
+        nowMs = NOON + DAY_MS;
+
+        assertThatThrownBy(this::monday).hasMessageContaining("after this machine's time");
+        assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10001.00");
+    }
+
+    @Test
+    void daysThatWereClosedByWrongClocksFailInsteadOfLookingEmpty() {
+        oneGroup();
+        close(NOON + 365 * DAY_MS);
+        transfer(NOON + 1, "in", 100);
+        nowMs = NOON + 2;
+
+        assertThatThrownBy(this::monday).hasMessageContaining("after this machine's time");
     }
 
     @Test
     void anOpeningThatWasDatedAheadDoesNotMoveLaterEntries() {
         open(1, NOON + 365 * DAY_MS, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
         open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
-        change(1, NOON + 1, new Change.Transferred("in", 0, 1, 1, USD, 100));
+        transfer(NOON + 1, "in", 100);
         trade(1, NOON + 2, 1, 1);
         nowMs = NOON + DAY_MS;
 
-        assertThat(statement(MONDAY, ZoneOffset.UTC, 1)).contains("1 USD closing " + dollars(1));
+        assertThat(closedAndRead(MONDAY)).contains("1 USD closing " + dollars(1));
     }
 
     @Test
-    void aReadersSlowClockMovesNothing() {
-        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
-        open(2, NOON, Change.Cause.START, 0);
-        change(1, NOON + DAY_MS, new Change.Transferred("in", 0, 1, 1, USD, 100));
-        nowMs = NOON - DAY_MS;
+    void laterNamesDoNotRestateADay() {
+        oneGroup();
+        trade(1, NOON + 1, 1, 1);
+        close(NOON + DAY_MS);
+        List<String> before = monday();
 
-        assertThat(statement(MONDAY, ZoneOffset.UTC, 1)).contains("1 USD closing 10000.00");
+        change(1, NOON + DAY_MS, new Change.AssetDefined(Asset.named(ETH, "ETHER", 4)));
+        var renamed = new Instrument(5, "ETHER-USD", "100", "0.0001", 1, ETH, USD);
+        change(1, NOON + DAY_MS, new Change.Listed(renamed, new Terms(1, 1, false)));
+        assertThat(monday()).isEqualTo(before);
+    }
+
+    @Test
+    void aRestoreMayGiveAnAssetsNumberToAnotherAndAnAccountToAnotherGroup() {
+        open(1, NOON, Change.Cause.START, 0);
+        open(2, NOON, Change.Cause.START, 0);
+        change(1, NOON + 1, new Change.AssetDefined(Asset.named(7, "BTC", 8)));
+        change(1, NOON + 1, new Change.Transferred("coins", 0, 1, 1, 7, 150_000_000));
+        change(2, NOON + 1, new Change.Transferred("first", 0, 1, 2, USD, 7));
+        open(1, NOON + 2, Change.Cause.RESTORE, 0, new Change.OpeningBalance(1, USD, 30));
+        open(2, NOON + 2, Change.Cause.RESTORE, 0);
+        change(1, NOON + 3, new Change.AssetDefined(Asset.named(7, "JPY", 0)));
+        change(1, NOON + 3, new Change.Transferred("yen", 0, 1, 1, 7, 5));
+        change(1, NOON + 3, new Change.Transferred("again", 0, 1, 2, ETH, 1));
+        trade(1, NOON + 4, 1, 1);
+        close(NOON + DAY_MS);
+
+        assertThat(monday())
+                .endsWith(
+                        "1 BTC opening 0.00000000",
+                        "1 BTC deposit coins 1.50000000 1.50000000",
+                        "1 BTC restore -1.50000000 0.00000000",
+                        "1 JPY deposit yen 5 5",
+                        "1 JPY closing 5");
+        Books books = Books.read(source(), 2);
+        assertThat(books.takeBalance(1, 2, USD)).isEqualTo(30);
+        assertThat(books.takeBalance(2, 2, USD)).isZero();
+    }
+
+    @Test
+    void aRestoreMakesUpForATradeWhoseDepositWasNeverPublished() {
+        oneGroup();
+        trade(1, NOON + 1, 1, 1);
+        trades.get(0).get(0).seller = 9;
+        open(1, NOON + 2, Change.Cause.RESTORE, 1, new Change.OpeningBalance(1, USD, 1_000_000));
+        close(NOON + DAY_MS);
+
+        assertThat(monday()).contains("1 USD restore 0.30 10000.00", "1 USD closing 10000.00");
+    }
+
+    @Test
+    void aGapThatMayYetBeFilledFailsItsOwnDayOnly() {
+        oneGroup();
+        trade(1, NOON + DAY_MS, 1, 1);
+        changes.get(0).add(new Change(NOON + DAY_MS, 0, 1, new Change.Operated("alice", "halt")));
+        open(1, NOON + DAY_MS + 1, Change.Cause.RESTORE, 1, new Change.OpeningBalance(1, USD, 999_970));
+        close(NOON + 3 * DAY_MS);
+        lostTrades = 1;
+
+        assertThat(monday()).contains("1 USD closing 10000.00");
+        assertThatThrownBy(() -> statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1))
+                .hasMessageContaining("depend on IDs 1 to 1 of trades-1");
+        assertThat(statement(MONDAY.plusDays(2), ZoneOffset.UTC, 1)).contains("1 USD closing 9999.70");
     }
 
     /** After so many deposits of 1.00 and as many trades of one lot. */
     private static String dollars(long rounds) {
         return Asset.named(USD, "USD", 2).amount(1_000_000 + 70 * rounds);
+    }
+
+    private void oneGroup() {
+        groups = 1;
+        open(
+                1,
+                NOON,
+                Change.Cause.START,
+                0,
+                new Change.OpeningBalance(1, USD, 1_000_000),
+                new Change.OpeningBalance(2, ETH, 50_000));
+    }
+
+    /** Every group has settled every trade, and takes up the third rules if it has not. */
+    private void close(long timeMs) {
+        long resultId = trades.stream()
+                .flatMap(List::stream)
+                .mapToLong(trade -> trade.resultId)
+                .max()
+                .orElse(0);
+        for (int group = 1; group <= groups; group++) {
+            mark(group, timeMs, new Change.Settled(1, resultId));
+            if (changes.get(group - 1).stream()
+                    .noneMatch(change -> change.marks().contains(new Change.MarksBegin()))) {
+                mark(group, timeMs, new Change.MarksBegin());
+            }
+            mark(group, timeMs, new Change.Closed());
+        }
+    }
+
+    private void mark(int group, long timeMs, Change.Mark mark) {
+        changes.get(group - 1)
+                .add(new Change(
+                        timeMs, trades.get(group - 1).size(), 0, new Change.Operated("oms", ""), List.of(mark)));
+    }
+
+    private void transfer(long timeMs, String key, long cents) {
+        change(1, timeMs, new Change.Transferred(key, 0, 1, 1, USD, cents));
     }
 
     private void open(int group, long timeMs, Change.Cause cause, long resultId, Change.OpeningBalance... balances) {
@@ -188,17 +404,35 @@ class DailyStatementTest {
     }
 
     private RecordSource source() {
-        return Histories.sourceOf(Map.of(
+        RecordSource whole = Histories.sourceOf(Map.of(
                 "changes-1", Histories.changes(changes.get(0)),
                 "changes-2", Histories.changes(changes.get(1)),
                 "trades-1", Histories.trades(trades.get(0)),
                 "trades-2", Histories.trades(trades.get(1))));
+        return (stream, afterId) -> stream.equals("trades-1") && afterId < lostTrades
+                ? new Piece.Missing(new Gap(Position.START, new Position(lostTrades, 0), Gap.Cause.LOST))
+                : whole.read(stream, afterId);
+    }
+
+    private List<String> monday() {
+        return statement(MONDAY, ZoneOffset.UTC, 1);
     }
 
     private List<String> statement(LocalDate day, ZoneId zone, int account) {
+        return statement(day, zone, account, () -> "order management is away");
+    }
+
+    private List<String> closedAndRead(LocalDate day) {
+        return statement(day, ZoneOffset.UTC, 1, () -> {
+            close(nowMs);
+            return "";
+        });
+    }
+
+    private List<String> statement(LocalDate day, ZoneId zone, int account, DailyStatement.Closer closer) {
         List<String> lines = new ArrayList<>();
         new DailyStatement(day, zone, Instant.ofEpochMilli(nowMs), line -> lines.add(show(line)))
-                .write(source(), 2, account);
+                .write((stream, afterId) -> source().read(stream, afterId), groups, account, closer);
         return lines;
     }
 

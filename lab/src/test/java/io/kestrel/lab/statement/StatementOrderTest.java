@@ -1,0 +1,226 @@
+package io.kestrel.lab.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.RecordSource;
+import io.kestrel.ledger.statement.DailyStatement;
+import io.kestrel.ledger.statement.DailyStatement.Line;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Submission;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Trades for some days under wrong clocks, with groups and ledgers that lag, and reads each day as it ends. */
+class StatementOrderTest {
+    private static final int ACCOUNTS = 6;
+    private static final int INSTRUMENTS = 2;
+    private static final int DAYS = 4;
+    private static final long DAY_MS = 86_400_000;
+    private static final LocalDate FIRST = LocalDate.parse("2027-01-04");
+
+    private Random random = new Random(0);
+    private Floor floor = new Floor(0, 0);
+    private int groups;
+    private int matchingGroups;
+    private long nowMs;
+    private final long[] lastRequests = new long[ACCOUNTS + 1];
+
+    /** By account, the references of its entries in the quote asset, as order management applied them. */
+    private final Map<Integer, List<String>> applied = new TreeMap<>();
+
+    @ParameterizedTest(name = "{0} x {1} groups, rules {2}, seed {3}")
+    @CsvSource({
+        "1,2,3,1",
+        "2,1,3,2",
+        "2,2,3,3",
+        "2,2,3,4",
+        "3,2,3,5",
+        "3,2,3,6",
+        "1,2,2,7",
+        "2,1,2,8",
+        "2,2,2,9",
+        "3,2,2,10"
+    })
+    void daysListWhatWasAppliedInItsOrderAndNeverChange(int omsGroups, int matchers, int rules, long seed) {
+        random = new Random(seed);
+        open(omsGroups, matchers, rules);
+        Map<LocalDate, List<Line>> printed = new HashMap<>();
+        for (int day = 0; day < DAYS; day++) {
+            LocalDate date = FIRST.plusDays(day);
+            while (nowMs < date.plusDays(1).toEpochDay() * DAY_MS) {
+                step();
+            }
+            floor.timeMs = nowMs;
+            if (day == 1) {
+                IntStream.rangeClosed(1, groups).forEach(group -> floor.change(group, new OmsChange.SetRules(3)));
+            }
+            for (int reading = 0; reading < 10; reading++) {
+                readBehindTheBus(date, printed);
+            }
+        }
+
+        Map<Integer, List<String>> listed = new TreeMap<>();
+        nowMs += DAY_MS;
+        floor.timeMs = nowMs;
+        settleAll();
+        for (int day = 0; day <= DAYS + 1; day++) {
+            List<Line> lines = read(FIRST.plusDays(day), floor.ledger(stream -> 0));
+            assertThat(lines).isEqualTo(printed.getOrDefault(FIRST.plusDays(day), lines));
+            assertThat(lines).allMatch(line -> line.balance() >= 0);
+            lines.stream()
+                    .filter(line -> line.asset().id() == 0 && line.units() != 0)
+                    .forEach(line -> note(listed, line.account(), line.reference()));
+        }
+        assertThat(printed).isNotEmpty();
+        assertThat(applied.values()).allMatch(references -> references.size() > 50);
+        if (rules == 2 && groups > 1) {
+            // That record does not say where a fill that another group published came among the other entries.
+            applied.values().forEach(references -> references.sort(null));
+            listed.values().forEach(references -> references.sort(null));
+        }
+        assertThat(listed).isEqualTo(applied);
+    }
+
+    private void open(int omsGroups, int matchers, int rules) {
+        groups = omsGroups;
+        matchingGroups = matchers;
+        floor = new Floor(groups, matchers);
+        nowMs = FIRST.toEpochDay() * DAY_MS + 1;
+        floor.timeMs = nowMs;
+        List<Instrument> instruments = IntStream.rangeClosed(1, INSTRUMENTS)
+                .mapToObj(id -> new Instrument(id, "I" + id, "1", "1", (id - 1) % matchers + 1))
+                .toList();
+        for (int group = 1; group <= groups; group++) {
+            floor.change(group, new OmsChange.SetRules(rules));
+            floor.change(group, new OmsChange.SetSupplyCap(Long.MAX_VALUE / groups));
+            floor.change(group, new OmsChange.ListInstruments(instruments));
+            floor.change(group, new OmsChange.AddAccounts(new AccountRange(group, ACCOUNTS, groups)));
+        }
+        IntStream.rangeClosed(1, ACCOUNTS)
+                .forEach(account ->
+                        floor.submit(groupOf(account), batch -> Submission.login(batch, account, 1, 1, 1, 0)));
+    }
+
+    private void step() {
+        nowMs += 1 + random.nextInt(120_000);
+        floor.timeMs = nowMs + (random.nextInt(200) == 0 ? errorMs() : 0);
+        floor.skewMs = random.nextInt(200) == 0 ? errorMs() : random.nextInt(1_000_000) - 500_000;
+        int account = 1 + random.nextInt(ACCOUNTS);
+        int matchingGroup = 1 + random.nextInt(matchingGroups);
+        switch (random.nextInt(6)) {
+            case 0 -> transfer(account);
+            case 1 -> floor.match(groupOf(account), matchingGroup);
+            case 2 -> settle(groupOf(account), matchingGroup);
+            default -> order(account);
+        }
+    }
+
+    private long errorMs() {
+        return (random.nextBoolean() ? 2 : 365) * (random.nextBoolean() ? DAY_MS : -DAY_MS);
+    }
+
+    /** Small, so that funds are spent as soon as they arrive. */
+    private void transfer(int account) {
+        int asset = random.nextInt(INSTRUMENTS + 1);
+        long units = (random.nextInt(3) == 0 ? -1 : 1) * (asset == 0 ? 40L : 3L);
+        String key = "t" + nowMs;
+        var transfer = new OmsChange.Transfer(key, List.of(new OmsChange.Movement(account, asset, units)));
+        if (floor.change(groupOf(account), transfer) instanceof OmsReply.Done && asset == 0) {
+            note(applied, account, key);
+        }
+    }
+
+    private void order(int account) {
+        var request = new Request();
+        request.account = account;
+        request.number = ++lastRequests[account];
+        request.action = Action.NEW;
+        request.instrument = 1 + random.nextInt(INSTRUMENTS);
+        request.buy = random.nextBoolean();
+        request.price = 10;
+        request.quantity = 1L + random.nextInt(3);
+        floor.submit(groupOf(account), batch -> Submission.request(batch, 1, request));
+    }
+
+    private void settle(int group, int matchingGroup) {
+        floor.settle(group, matchingGroup);
+        Reader message = new Reader();
+        for (Block block : floor.news(Streams.reports(group), this)) {
+            for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
+                Report report = new Report().read(message);
+                if (report.kind == Report.Kind.FILL) {
+                    note(applied, report.account, report.tradeId().toString());
+                }
+            }
+        }
+    }
+
+    private void settleAll() {
+        for (int group = 1; group <= groups; group++) {
+            for (int matchingGroup = 1; matchingGroup <= matchingGroups; matchingGroup++) {
+                settle(group, matchingGroup);
+            }
+        }
+    }
+
+    /** A reading may fail, but all that succeed agree. Time passes between them. */
+    private void readBehindTheBus(LocalDate date, Map<LocalDate, List<Line>> printed) {
+        Map<String, Integer> lags = new HashMap<>();
+        try {
+            List<Line> lines =
+                    read(date, floor.ledger(stream -> lags.computeIfAbsent(stream, unused -> random.nextInt(8) / 6)));
+            assertThat(lines).isEqualTo(printed.computeIfAbsent(date, unused -> lines));
+        } catch (KestrelException unproved) {
+            assertThat(unproved).hasMessageMatching("the day cannot be proved complete.*|no ledger .* yet");
+        }
+        IntStream.range(0, 10).forEach(unused -> step());
+        floor.timeMs = nowMs;
+    }
+
+    private List<Line> read(LocalDate date, RecordSource ledger) {
+        List<Line> lines = new ArrayList<>();
+        new DailyStatement(date, ZoneOffset.UTC, Instant.ofEpochMilli(nowMs), lines::add)
+                .write(ledger, groups, DailyStatement.EVERY_ACCOUNT, this::close);
+        return lines;
+    }
+
+    private String close() {
+        nowMs += 1_000;
+        floor.timeMs = nowMs;
+        for (int group = 1; group <= groups; group++) {
+            if (!(floor.command(group, new OmsCall.CloseDays(nowMs)) instanceof OmsReply.DaysClosed)) {
+                return "refused";
+            }
+        }
+        return "";
+    }
+
+    private int groupOf(int account) {
+        return (account - 1) % groups + 1;
+    }
+
+    private static void note(Map<Integer, List<String>> references, int account, String reference) {
+        references.computeIfAbsent(account, unused -> new ArrayList<>()).add(reference);
+    }
+}

@@ -1,0 +1,160 @@
+package io.kestrel.ledger.statement;
+
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Trade;
+import java.math.BigDecimal;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One period's balances and names, as far as it has been replayed. It turns what happens into entries. */
+final class Accounts {
+    final Period period;
+
+    /** By holding. An absent one is zero. */
+    final Long2LongHashMap balances = new Long2LongHashMap(0);
+
+    private final Consumer<Entry> entries;
+    private final Int2ObjectHashMap<Asset> assets = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Change.Listed> listings = new Int2ObjectHashMap<>();
+
+    private boolean namesKept;
+
+    Accounts(Period period, Consumer<Entry> entries) {
+        this.period = period;
+        this.entries = entries;
+        listings.putAll(period.listings);
+    }
+
+    static void add(Long2LongHashMap balances, long holding, long units) {
+        long sum = balances.get(holding) + units;
+        if (sum == 0) {
+            balances.remove(holding);
+        } else {
+            balances.put(holding, sum);
+        }
+    }
+
+    Asset asset(int id) {
+        Asset asset = assets.get(id);
+        return asset == null ? Asset.named(id, "", 0) : asset;
+    }
+
+    /** From here on assets keep their names, so that what comes after a day does not restate it. */
+    void keepNames() {
+        namesKept = true;
+    }
+
+    boolean lists(Trade trade) {
+        return listings.containsKey(trade.instrument);
+    }
+
+    void apply(Change change) {
+        Change.Event event = change.event();
+        if (event instanceof Change.AssetDefined defined && !namesKept) {
+            assets.put(defined.asset().id(), defined.asset());
+        } else if (event instanceof Change.Listed listed) {
+            listings.put(listed.instrument().id(), listed);
+        } else if (event instanceof Change.OpeningBalance balance) {
+            add(balances, Entry.holding(balance.account(), balance.asset()), balance.units());
+        } else if (event instanceof Change.Transferred moved) {
+            var reason = new Entry.Reason(moved.units() < 0 ? Entry.Kind.WITHDRAWAL : Entry.Kind.DEPOSIT, moved.key());
+            enter(change.timeMs(), moved.account(), moved.asset(), moved.units(), () -> reason);
+        }
+    }
+
+    /** Enters the sides that this group holds. */
+    void settle(Trade trade) {
+        Change.Listed listed = listings.get(trade.instrument);
+        if (listed != null) {
+            settle(trade, listed, true, trade.buyer);
+            settle(trade, listed, false, trade.seller);
+        }
+    }
+
+    boolean canPay(Change change) {
+        return !(change.event() instanceof Change.Transferred moved)
+                || covers(moved.account(), moved.asset(), -moved.units());
+    }
+
+    boolean canPay(Trade trade) {
+        Change.Listed listed = listings.get(trade.instrument);
+        return listed == null
+                || (covers(trade.buyer, listed.instrument().quote(), quoteUnits(trade, listed))
+                        && covers(trade.seller, listed.instrument().base(), baseUnits(trade, listed)));
+    }
+
+    /**
+     * Enters whatever the opening states otherwise than the period before it, so that entries always add up to balances.
+     * Returns how many holdings differ.
+     */
+    long enterOpening(@Nullable Accounts before) {
+        Accounts old = before == null ? this : before;
+        var differences = new Long2LongHashMap(balances);
+        if (before != null) {
+            before.balances.forEachLong((holding, units) -> add(differences, holding, -units));
+        }
+        differences.forEachLong((holding, units) -> {
+            if (asset(Entry.asset(holding)).equals(old.asset(Entry.asset(holding)))) {
+                correct(this, holding, units);
+            } else {
+                // The asset's number may have come to mean something else.
+                correct(old, holding, -old.balances.get(holding));
+                correct(this, holding, balances.get(holding));
+            }
+        });
+        return differences.size();
+    }
+
+    private void correct(Accounts of, long holding, long units) {
+        if (units != 0) {
+            entries.accept(
+                    new Entry(period.start.timeMs(), holding, of, units, () -> new Entry.Reason(period.kind, "")));
+        }
+    }
+
+    private void settle(Trade trade, Change.Listed listed, boolean buys, int account) {
+        if (!period.accounts.contains(account)) {
+            return;
+        }
+        Instrument instrument = listed.instrument();
+        long sign = buys ? 1 : -1;
+        Supplier<Entry.Reason> reason = () -> new Entry.Reason(
+                buys ? Entry.Kind.BUY : Entry.Kind.SELL,
+                trade.id().toString(),
+                instrument.symbol(),
+                times(trade.price, instrument.tick()),
+                times(trade.quantity, instrument.lot()),
+                trade.timeMs == 0 ? "" : Long.toString(buys ? trade.buyerRequest : trade.sellerRequest));
+        // 0.1.0 gave a trade no time.
+        long timeMs = trade.timeMs == 0 ? period.start.timeMs() : trade.timeMs;
+        enter(timeMs, account, instrument.base(), sign * baseUnits(trade, listed), reason);
+        enter(timeMs, account, instrument.quote(), -sign * quoteUnits(trade, listed), reason);
+    }
+
+    private void enter(long timeMs, int account, int asset, long units, Supplier<Entry.Reason> reason) {
+        long holding = Entry.holding(account, asset);
+        add(balances, holding, units);
+        entries.accept(new Entry(timeMs, holding, this, units, reason));
+    }
+
+    private boolean covers(int account, int asset, long units) {
+        return !period.accounts.contains(account) || balances.get(Entry.holding(account, asset)) >= units;
+    }
+
+    private static long baseUnits(Trade trade, Change.Listed listed) {
+        return trade.quantity * listed.terms().baseUnits();
+    }
+
+    private static long quoteUnits(Trade trade, Change.Listed listed) {
+        return trade.price * trade.quantity * listed.terms().quoteUnits();
+    }
+
+    private static String times(long count, String step) {
+        return new BigDecimal(step).multiply(BigDecimal.valueOf(count)).toPlainString();
+    }
+}

@@ -1,0 +1,298 @@
+package io.kestrel.ledger.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.ledger.Gap;
+import io.kestrel.ledger.RecordSource;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Trade;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through one order-management group's entries in the order in which it applied them. For one use.
+ *
+ * <p>Each change names the last of the group's own trades before it. A {@link MakerFills maker's fill} comes right before
+ * whatever first shows that the group had passed its result: an own trade, a mark or an opening.
+ */
+final class Replay {
+    /** Hears of each change and trade. */
+    interface Visitor {
+        /** Something with this published time is next. */
+        default void onTime(long timeMs) {}
+
+        default void onEntry(Entry entry) {}
+
+        /** After its entries. */
+        default void onChange(Change change) {}
+
+        /** After its entries. {@code gap} is what the period before it lacked, or null. */
+        default void onOpening(Period period, long differences, @Nullable Lack gap) {}
+    }
+
+    /**
+     * Why the balances are not known.
+     *
+     * @param fillable whether it is a gap that nobody agreed to, whose rows may yet turn up
+     */
+    record Lack(String text, boolean fillable) {}
+
+    private final List<Outline> groups;
+    private final Outline outline;
+    private final Visitor visitor;
+    private final Messages changes;
+    private final Messages trades;
+    private final List<MakerFills> makerFills;
+    private final Trade trade = new Trade();
+
+    /** By matching group, the last result that the group is known to have applied, with all its own trades up to it. */
+    private final Long2LongHashMap settled = new Long2LongHashMap(0);
+
+    private long settledTradeId;
+    private int periodsBegun;
+    private @Nullable Accounts accounts;
+    private @Nullable Accounts opening;
+    private boolean marked;
+    private @Nullable Lack lack;
+    private @Nullable Lack lackBeforeOpening;
+
+    Replay(RecordSource record, List<Outline> groups, Outline outline, Visitor visitor) {
+        this.groups = groups;
+        this.outline = outline;
+        this.visitor = visitor;
+        changes = messages(record, Streams.changes(outline.group));
+        trades = messages(record, Streams.trades(outline.group));
+        makerFills = MakerFills.of(record, groups, outline);
+    }
+
+    /** Goes as far as both streams have been posted. */
+    void run() {
+        boolean whole = true;
+        while (whole && changes.next(outline.lastChangeId)) {
+            Change change = Change.CODEC.read(changes.message);
+            whole = settleOwnTradesBefore(change);
+            if (whole) {
+                apply(change);
+            }
+        }
+        if (whole) {
+            settleOwnTrades(outline.lastTradeId);
+        }
+        if (accounts == null || opening != null || nextPeriod() != null) {
+            notYet("the opening balances of oms-" + outline.group);
+        } else {
+            makerFills.forEach(fills -> settleWhile(fills, fill -> true));
+        }
+    }
+
+    /** Those of the last whole opening so far. */
+    @Nullable
+    Accounts accounts() {
+        return accounts;
+    }
+
+    /** Null if the balances so far are known. */
+    @Nullable
+    Lack lack() {
+        return lack;
+    }
+
+    /** Whether every maker's fill so far has been placed, if it has been posted. Ask right after a change. */
+    boolean hasPlacedAll(Change change) {
+        return opening == null
+                && (groups.size() == 1
+                        || (marked && change.marks().stream().noneMatch(mark -> mark instanceof Change.Settled)));
+    }
+
+    Long2LongHashMap settled() {
+        return new Long2LongHashMap(settled);
+    }
+
+    /** Whether all of the group's own trades up to a result have been read. */
+    boolean hasPassed(long matchingGroup, long resultId) {
+        return settled.containsKey(matchingGroup)
+                ? resultId <= settled.get(matchingGroup)
+                : accounts != null && Generations.of(resultId) < accounts.period.generation;
+    }
+
+    /** Returns false if they have not all been posted. */
+    private boolean settleOwnTradesBefore(Change change) {
+        Period next = nextPeriod();
+        // Trades that were lost before they were published never come, and the next opening says where they end.
+        long lastId = Math.min(change.afterTradeId(), next == null ? Long.MAX_VALUE : next.start.afterTradeId());
+        settleOwnTrades(lastId);
+        return trades.id() >= lastId || Generations.isStart(next == null ? lastId : next.start.afterTradeId());
+    }
+
+    private void settleOwnTrades(long lastId) {
+        while (trades.next(lastId)) {
+            trade.read(trades.message);
+            settleMakerFills(trade.matchingGroup, trade.resultId - 1);
+            settleUnmarkedFills(trade.timeMs, trade.matchingGroup, () -> canPay(trade));
+            settle(trade);
+            settledTradeId = trades.id();
+            pass(trade.matchingGroup, trade.resultId);
+        }
+    }
+
+    private void apply(Change change) {
+        for (Change.Mark mark : change.marks()) {
+            if (mark instanceof Change.Settled through) {
+                settleMakerFills(through.matchingGroup(), through.resultId());
+                pass(through.matchingGroup(), through.resultId());
+            }
+        }
+        settleUnmarkedFills(change.timeMs(), 0, () -> accounts == null || accounts.canPay(change));
+        Period starting = change.event() instanceof Change.OpeningStarted ? nextPeriod() : null;
+        if (starting != null) {
+            makerFills.forEach(fills -> settleWhile(fills, starting::follows));
+        }
+        visitor.onTime(change.timeMs());
+        if (starting != null) {
+            startOpening(starting);
+        } else if (opening != null && change.event() instanceof Change.OpeningEnded) {
+            endOpening(opening);
+        } else if (opening != null) {
+            opening.apply(change);
+        } else if (accounts != null) {
+            accounts.apply(change);
+        }
+        marked |= change.marks().contains(new Change.MarksBegin());
+        visitor.onChange(change);
+    }
+
+    /** What was lacking does no harm from here on, since an opening states everything. */
+    private void startOpening(Period period) {
+        periodsBegun++;
+        opening = new Accounts(period, visitor::onEntry);
+        marked = false;
+        lackBeforeOpening = accounts == null ? null : lack;
+        lack = null;
+    }
+
+    private void endOpening(Accounts opened) {
+        long differences = opened.enterOpening(accounts);
+        accounts = opened;
+        opening = null;
+        settled.entrySet().removeIf(last -> Generations.of(last.getValue()) < opened.period.generation);
+        opened.period.included.forEachLong(this::pass);
+        visitor.onOpening(opened.period, differences, lackBeforeOpening);
+    }
+
+    private void settleMakerFills(int matchingGroup, long lastResultId) {
+        for (MakerFills fills : makerFills) {
+            if (fills.matchingGroup == matchingGroup) {
+                settleWhile(fills, fill -> fill.resultId <= lastResultId);
+            }
+        }
+    }
+
+    private void settleWhile(MakerFills fills, Predicate<Trade> due) {
+        while (fills.peek() != null && due.test(requireNonNull(fills.peek()))) {
+            Trade fill = requireNonNull(fills.peek());
+            settleUnmarkedFills(fill.timeMs, fills.matchingGroup, () -> canPay(fill));
+            settleNext(fills);
+        }
+    }
+
+    /**
+     * Before marks began, the record does not say where a maker's fill came among the changes and the other matching
+     * groups' fills. It goes by its time, but keeps to the order of results, and waits or hurries where funds would be lacking.
+     */
+    private void settleUnmarkedFills(long beforeMs, int exceptMatchingGroup, BooleanSupplier nextIsFunded) {
+        while (!marked && opening == null) {
+            MakerFills earliest = null;
+            long earliestMs = Long.MAX_VALUE;
+            for (MakerFills fills : makerFills) {
+                Trade fill = fills.matchingGroup == exceptMatchingGroup ? null : fills.peek();
+                if (fill != null
+                        && fill.timeMs < earliestMs
+                        && isUnmarked(fill)
+                        && fills.precedesOwnTrades(fill, settledTradeId)
+                        && canPay(fill)) {
+                    earliest = fills;
+                    earliestMs = fill.timeMs;
+                }
+            }
+            if (earliest == null || (earliestMs > beforeMs && nextIsFunded.getAsBoolean())) {
+                return;
+            }
+            settleNext(earliest);
+        }
+    }
+
+    private boolean isUnmarked(Trade fill) {
+        Long2LongHashMap unmarked = accounts == null ? null : accounts.period.unmarked;
+        Period next = nextPeriod();
+        return unmarked != null
+                ? fill.resultId <= unmarked.get(fill.matchingGroup)
+                : next == null || next.follows(fill);
+    }
+
+    private boolean canPay(Trade fill) {
+        return accounts == null || accounts.period.follows(fill) || accounts.canPay(fill);
+    }
+
+    private void settleNext(MakerFills fills) {
+        Trade fill = requireNonNull(fills.peek());
+        if (accounts != null && accounts.period.holdsASideOf(fill)) {
+            settle(fill);
+        }
+        fills.remove();
+    }
+
+    private void settle(Trade fill) {
+        if (accounts == null || accounts.period.follows(fill)) {
+            return;
+        }
+        visitor.onTime(fill.timeMs);
+        if (!accounts.lists(fill)) {
+            notYet("the listing of instrument " + fill.instrument + " in trade " + fill.id());
+        }
+        requireFunded(fill.buyer, fill);
+        requireFunded(fill.seller, fill);
+        accounts.settle(fill);
+    }
+
+    private void requireFunded(int account, Trade fill) {
+        for (Outline group : groups) {
+            if (group.knows(account)) {
+                return;
+            }
+        }
+        notYet("the funds of account " + account + " in trade " + fill.id());
+    }
+
+    private void pass(long matchingGroup, long resultId) {
+        if (lack == null && resultId > settled.get(matchingGroup)) {
+            settled.put(matchingGroup, resultId);
+        }
+    }
+
+    private @Nullable Period nextPeriod() {
+        return periodsBegun < outline.periods.size() ? outline.periods.get(periodsBegun) : null;
+    }
+
+    /** What a jump passes over was undone, if it ever existed. */
+    private Messages messages(RecordSource record, String stream) {
+        return new Messages(record, stream, gap -> {
+            if (!gap.isJump() && (lack == null || !lack.fillable)) {
+                lack = new Lack(
+                        "the balances depend on " + gap.range() + " of " + stream
+                                + ", which no ledger that could be read has",
+                        gap.cause() != Gap.Cause.RESTORE);
+            }
+        });
+    }
+
+    private void notYet(String what) {
+        if (lack == null) {
+            lack = new Lack("no ledger that could be read has posted " + what + " yet", false);
+        }
+    }
+}
