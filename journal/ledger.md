@@ -66,9 +66,27 @@ They are worked out by the reader from the checked pieces, not by SQL in the led
 on different ledgers, and `verify` runs the same code, so its equality with the cluster covers the statement's sums.
 The cost is a pass over all history. Stored daily balances would end that, and are not built.
 
+[statements.md](statements.md) has their order and the end of a day.
+
 A maker's side can be in another group's trades stream, so an opening cannot be placed by trade IDs. It is placed by the
 result IDs that its group had settled. A restore is not a special case: whatever an opening states beyond the sum of
 what came before becomes an entry.
+
+## PostgreSQL's stalls
+
+A relay cut a ledger's batch in half and kept the connection open. The session stayed `active`, waiting for its client,
+with the cursor's row locked, and the restarted ledger waited behind it.
+
+| Option | Outcome |
+| --- | --- |
+| `idle_in_transaction_session_timeout` | Already set. The session is not idle |
+| `transaction_timeout` | Needs PostgreSQL 17, and would also end a migration |
+| TCP keepalives | A frozen process or a proxy answers them |
+| **A lock timeout, and each new connection ends silent holders of a cursor** | Built. A role may end its own sessions, so it needs no grant |
+
+The driver logs a URL that it cannot parse. Silencing its logger would not be enough: with `;` or `&` in place of `?` the
+URL parses, and the server repeats the password as part of a role's or database's name. So the ledger checks the URL's
+shape before the driver sees it.
 
 ## What went wrong on the way
 

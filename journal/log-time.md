@@ -52,15 +52,4 @@ transfer could be paid twice. We kept the rare refusal.
 
 ## Statements
 
-Entries from the future were missing from today's closing balance, and an opening that was dated ahead dragged every later
-entry with it. A step back does not say which side of it is wrong:
-
-| Rule | Fails when |
-| --- | --- |
-| No entry is earlier than the one before it | The clocks were ahead: the old fault again |
-| No entry is later than the one after it | The clocks fell to 1970: all history moves there |
-| Only what is later than the reader's clock moves | The false date arrives, and the entry is printed a second time |
-| **Move the side with fewer minutes out of order, or the one that is in the future** | Built: `Timeline`. If the clocks were wrong for longer than their error, the two sides are alike, and entries can be out by that error |
-
-A record with no step is still read once. Each stream is judged alone, so an opening that was dated ahead is mended only by a later
-change, and not by trades.
+They no longer rest on these times for their order: see [statements.md](statements.md).
