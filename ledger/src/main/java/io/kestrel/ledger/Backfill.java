@@ -22,15 +22,21 @@ public final class Backfill implements AutoCloseable {
         return tables.in(stream, PostedStream::cursor);
     }
 
-    /** Adds whatever the database lacks of an {@link Export}. */
-    public void load(InputStream export) throws IOException, SQLException {
-        Export.read(export, piece -> {
+    /** Adds whatever the database lacks of an {@link Export}, through a position. */
+    public void load(InputStream export, Position last) throws IOException, SQLException {
+        Export.read(export, last, piece -> {
             if (piece instanceof Piece.Held held) {
                 post(held.block());
             } else if (piece instanceof Piece.Missing missing) {
-                skipTo(missing.gap().to());
+                passOver(missing.gap());
             }
         });
+    }
+
+    /** Moves the cursor beyond a gap. If a restore made that gap, whatever the database lacks of it is not lost. */
+    public void passOver(Gap gap) throws SQLException {
+        skipTo(gap.to());
+        tables.in(stream, posted -> posted.excuse(gap));
     }
 
     /** Records a gap up to this position, unless the cursor is there already. */

@@ -2,6 +2,8 @@ package io.kestrel.ledger;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Link;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Writer;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -28,23 +30,26 @@ public final class Export {
     }
 
     /**
-     * Writes a stream from its start through an ID, or a little further. Returns the gaps in it.
+     * Writes a stream from its start through a position. Returns the gaps in it.
      *
      * @throws KestrelException if the source does not reach that far
      */
-    public static List<Gap> write(RecordSource source, String stream, long lastId, OutputStream file)
+    public static List<Gap> write(RecordSource source, String stream, Position last, OutputStream file)
             throws IOException {
         var out = new DataOutputStream(new BufferedOutputStream(file));
         out.writeInt(FORMAT);
         List<Gap> gaps = new ArrayList<>();
         long id = 0;
-        while (id < lastId) {
-            Piece piece = source.read(stream, id);
+        while (id < last.id()) {
+            Piece piece = through(last, source.read(stream, id));
             if (piece instanceof Piece.Held held) {
                 id = held.block().last().id();
             } else if (piece instanceof Piece.Missing missing) {
                 gaps.add(missing.gap());
                 id = missing.gap().to().id();
+            } else if (Generations.isStart(last.id())) {
+                // A topic shows a ledger the start of a generation only with its first message.
+                break;
             } else {
                 throw new KestrelException("no ledger that answers has posted ID " + (id + 1) + " of " + stream);
             }
@@ -55,14 +60,28 @@ public final class Export {
         return gaps;
     }
 
-    static void read(InputStream file, Visitor visitor) throws IOException, SQLException {
+    /** Stops at {@code last}, beyond which a file of 0.2.0 may run. */
+    static void read(InputStream file, Position last, Visitor visitor) throws IOException, SQLException {
         var in = new DataInputStream(new BufferedInputStream(file));
         if (in.readInt() != FORMAT) {
             throw new IOException("the record is of a format that this release does not know");
         }
-        for (Piece piece = read(in); !(piece instanceof Piece.End); piece = read(in)) {
+        for (Piece piece = through(last, read(in)); !(piece instanceof Piece.End); piece = through(last, read(in))) {
             visitor.visit(piece);
         }
+    }
+
+    /** Streams that ended at different moments would give a trade without the deposit that paid for it. */
+    private static Piece through(Position last, Piece piece) {
+        if (piece instanceof Piece.Held held && held.block().after().id() < last.id()) {
+            return new Piece.Held(
+                    Blocks.slice(held.block(), held.block().after().id(), last.id()));
+        }
+        if (piece instanceof Piece.Missing missing && missing.gap().from().id() < last.id()) {
+            Gap gap = missing.gap();
+            return gap.to().id() <= last.id() ? piece : new Piece.Missing(new Gap(gap.from(), last, gap.cause()));
+        }
+        return new Piece.End(last.id(), "");
     }
 
     private static void write(Piece piece, DataOutputStream out) throws IOException {

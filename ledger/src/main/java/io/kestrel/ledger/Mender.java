@@ -111,6 +111,11 @@ final class Mender {
             }
             return true;
         }
+        if (gap.cause() == Gap.Cause.LOST
+                && theirs instanceof Piece.Missing known
+                && tables.in(stream, posted -> posted.excuse(known.gap()))) {
+            return true;
+        }
         id = Math.min(
                 gap.to().id(),
                 theirs instanceof Piece.Missing too ? too.gap().to().id() : Long.MAX_VALUE);

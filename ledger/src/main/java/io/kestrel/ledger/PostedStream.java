@@ -120,6 +120,13 @@ final class PostedStream {
         return true;
     }
 
+    /** See {@link Gaps#excuse}. */
+    boolean excuse(Gap known) throws SQLException {
+        // SQLite waits for another writer only if the transaction has not yet read.
+        Sql.update(connection, "UPDATE " + cursors + " SET id = id WHERE oms_group = ?", omsGroup);
+        return gaps.excuse(known);
+    }
+
     /** Puts whatever a block has of a gap or of damaged rows in their place. Returns the last ID that it put. */
     long replace(Gap gap, Block block) throws SQLException {
         Block part = Blocks.slice(block, gap.from().id(), gap.to().id());
@@ -144,7 +151,7 @@ final class PostedStream {
         }
         delete(part.after().id(), part.last().id());
         insert(List.of(part));
-        gaps.fill(part);
+        gaps.remove(part.after(), part.last());
         return part.last().id();
     }
 

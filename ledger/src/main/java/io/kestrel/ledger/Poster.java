@@ -128,7 +128,7 @@ final class Poster implements AutoCloseable {
         if (!isRebuilding()) {
             throw refusal;
         }
-        if (incident.isEmpty() && cursor.id() < trimmed.id() && !Generations.isFounding(trimmed)) {
+        if (incident.isEmpty() && cursor.id() < trimmed.id() && !Generations.isStart(trimmed.id())) {
             incident = "the database ended at ID " + cursor.id() + ", before the bus's trim point";
         }
     }
@@ -168,14 +168,15 @@ final class Poster implements AutoCloseable {
 
     /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
     private void passOver(Piece piece) throws SQLException {
-        Gap.Cause cause = Generations.isFounding(trimmed) ? Gap.Cause.RESTORE : Gap.Cause.LOST;
+        Gap.Cause cause = Generations.isStart(trimmed.id()) ? Gap.Cause.RESTORE : Gap.Cause.LOST;
         Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, cause);
         boolean trimmedAway = cursor.id() < trimmed.id();
         if (!trimmedAway && theirs.cause() != Gap.Cause.RESTORE) {
             copyThroughId = 0;
             throw new KestrelException("neither the bus nor another ledger supplies ID " + (cursor.id() + 1));
         }
-        if (piece instanceof Piece.End end && !end.unanswered().isEmpty()) {
+        // Nothing that follows the start of a generation depends on what came before it.
+        if (piece instanceof Piece.End end && !end.unanswered().isEmpty() && cause == Gap.Cause.LOST) {
             throw new KestrelException(
                     "waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + end.unanswered());
         }

@@ -3,6 +3,7 @@ package io.kestrel.ledger;
 import io.kestrel.client.Bus;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ final class TrimRelease {
     private final String own;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private List<BusCall.Cursor> cursors = List.of();
+    private long tailId;
     private long refreshedNs;
     private long longSafeId;
 
@@ -62,6 +64,8 @@ final class TrimRelease {
             refresh(nowNs);
             for (BusCall.Cursor cursor : cursors) {
                 long id = Math.min(safeId, cursor.consumer().equals(own) ? Math.max(ownId, longSafeId) : longSafeId);
+                // A topic reaches the start of a generation only with its first message.
+                id = Generations.isStart(id) ? Math.min(id, tailId) : id;
                 if (cursor.consumer().equals(Ledgers.SHARED_CURSOR)) {
                     // This ledger's own cursor now holds the trim in its place.
                     call(new BusCall.Retire(stream, cursor.consumer()));
@@ -87,6 +91,8 @@ final class TrimRelease {
     }
 
     private void call(BusCall call) {
-        cursors = bus.call(call, BUS_TIMEOUT).consumers();
+        BusCall.Cursors answer = bus.call(call, BUS_TIMEOUT);
+        cursors = answer.consumers();
+        tailId = answer.tail().id();
     }
 }

@@ -33,7 +33,11 @@ final class GeneratedBus implements Bus {
     }
 
     GeneratedBus trimmedThrough(long id) {
-        trimmed = positionOf(id);
+        return trimmedThrough(positionOf(id));
+    }
+
+    GeneratedBus trimmedThrough(Position position) {
+        trimmed = position;
         return this;
     }
 
@@ -79,7 +83,7 @@ final class GeneratedBus implements Bus {
     @Override
     public StreamReader read(String stream, Chain from) {
         return new StreamReader() {
-            private Position position = positionOf(from.lastId());
+            private Position position = from.lastId() == trimmed.id() ? trimmed : positionOf(from.lastId());
 
             @Override
             public @Nullable Block poll(Duration wait) {

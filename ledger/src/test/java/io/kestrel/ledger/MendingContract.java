@@ -11,6 +11,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
@@ -75,6 +76,31 @@ abstract class MendingContract extends PostingContract {
             assertThat(mend(tables, peerWith(20_000))).isEmpty();
         }
         assertThat(audit()).isEqualTo(whole(20_000));
+    }
+
+    @Test
+    void aLedgerWaitsForNobodyToReachTheStartOfAGeneration() throws SQLException {
+        Position start = Generations.founding(2);
+        var bus = new GeneratedBus(start.id() + 5, 0).trimmedThrough(start);
+        try (Poster poster = new Poster(tables(), bus, new Copies(List.of(peerWith(0), AWAY)), TRADES)) {
+            stepUntil(poster, start.id() + 5);
+        }
+        assertThat(audit().gaps()).containsExactly(new Gap(Position.START, start, Gap.Cause.RESTORE));
+    }
+
+    @Test
+    void whatAnotherCopyKnowsARestoreToHavePassedOverIsNotLost() throws SQLException {
+        catchUp(300, 200, peerWith(50));
+        Gap jump = gap(100, 150, Gap.Cause.RESTORE);
+        RecordSource knowing = (stream, afterId) -> afterId >= 100 && afterId < 150
+                ? new Piece.Missing(jump)
+                : peerWith(afterId < 100 ? 100 : 300).read(stream, afterId);
+
+        try (Tables tables = tables()) {
+            assertThat(mend(tables, knowing)).isEmpty();
+        }
+
+        assertThat(audit().gaps()).containsExactly(jump);
     }
 
     @Test
@@ -179,21 +205,25 @@ abstract class MendingContract extends PostingContract {
         catchUp(6_000, 5_000, peerWith(100));
         var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
         var file = new ByteArrayOutputStream();
-        Export.write(peerWith(10_000), TRADES, 10_000, file);
+        Position last = GeneratedBus.positionOf(10_000);
+        Export.write(peerWith(10_500), TRADES, last, file);
         byte[] damaged = file.toByteArray();
         damaged[damaged.length / 2] ^= 1;
 
         try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
-            assertThatThrownBy(() -> backfill.load(new ByteArrayInputStream(damaged)))
+            assertThatThrownBy(() -> backfill.load(new ByteArrayInputStream(damaged), last))
                     .hasMessageContaining("damaged");
-            backfill.load(new ByteArrayInputStream(file.toByteArray()));
-            assertThat(audit()).isEqualTo(whole(10_000));
+            backfill.load(new ByteArrayInputStream(file.toByteArray()), GeneratedBus.positionOf(9_000));
+            assertThat(audit()).isEqualTo(whole(9_000));
+            backfill.load(new ByteArrayInputStream(file.toByteArray()), GeneratedBus.positionOf(10_500));
+            assertThat(audit()).as("the file ends where it was told to").isEqualTo(whole(10_000));
 
             postThrough(11_000);
-            backfill.load(new ByteArrayInputStream(file.toByteArray()));
+            backfill.load(new ByteArrayInputStream(file.toByteArray()), last);
             assertThat(audit()).isEqualTo(whole(11_000));
         }
-        assertThatThrownBy(() -> Export.write(peerWith(10), TRADES, 11, file)).hasMessageContaining("ID 11");
+        assertThatThrownBy(() -> Export.write(peerWith(10), TRADES, GeneratedBus.positionOf(11), file))
+                .hasMessageContaining("ID 11");
     }
 
     static RecordSource peerWith(int lastId) {

@@ -17,6 +17,7 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.replication.Transplant;
@@ -41,7 +42,6 @@ import org.agrona.DirectBuffer;
 /** Copies a trading cluster into a folder, over the network. */
 public final class BackupTaker {
     private static final Duration CALL = Duration.ofSeconds(30);
-    private static final Duration SNAPSHOT = Duration.ofMinutes(30);
     private static final int ATTEMPTS = 10;
     /** Lets the traders who were held catch up. */
     private static final long PAUSE_NS = 1_000_000_000;
@@ -105,16 +105,22 @@ public final class BackupTaker {
     }
 
     private Manifest copy(int holdMillis) throws IOException {
+        Cut cut = new Cut(wiring, leaders);
+        cut.awaitSnapshots(Map.of());
         long startNs = System.nanoTime();
-        Map<String, Long> indexes = new Cut(wiring, leaders).take(holdMillis);
+        Map<String, Long> indexes = cut.take(holdMillis);
         long timeMs = System.currentTimeMillis();
         progress.accept("held new requests for at most "
                 + Math.min(holdMillis, (System.nanoTime() - startNs) / 1_000_000) + " ms");
+        cut.awaitSnapshots(indexes);
+        // All are opened before any is copied, since only an open snapshot outlasts the next.
+        Map<String, DirectBuffer> firstPieces = new TreeMap<>();
+        wiring.groups().forEach(group -> firstPieces.put(group, readSnapshot(group, 0)));
         Map<String, Positions> heads = new TreeMap<>();
         List<Path> files = new ArrayList<>();
-        for (Map.Entry<String, Long> index : indexes.entrySet()) {
-            heads.put(index.getKey(), copySnapshot(index.getKey(), index.getValue()));
-            files.add(Backup.snapshotIn(folder, index.getKey()));
+        for (Map.Entry<String, DirectBuffer> first : firstPieces.entrySet()) {
+            heads.put(first.getKey(), copySnapshot(first.getKey(), first.getValue()));
+            files.add(Backup.snapshotIn(folder, first.getKey()));
         }
         wiring.inFlight(heads).ifPresent(cause -> {
             throw new KestrelException("the snapshots are of different moments: " + cause);
@@ -125,10 +131,6 @@ public final class BackupTaker {
                     .output(stream)
                     .last();
             Position after = copyMessages(stream, last);
-            if (cluster.isAwaitingFirstMessage(stream, last.id())) {
-                after = Position.START;
-                last = Position.START;
-            }
             streams.add(new Manifest.Published(stream, after, last, consumersOnceHeld(stream, last)));
             files.add(Backup.messagesIn(folder, stream));
         }
@@ -152,21 +154,18 @@ public final class BackupTaker {
         return new Manifest(cluster.config().id(), generation, timeMs, wiring.groups(), streams, parts);
     }
 
-    private Positions copySnapshot(String group, long index) throws IOException {
-        NodeClient node = requireNonNull(leaders.get(group));
-        if (!Await.until(SNAPSHOT, () -> node.status(CALL).snapshotIndex() >= index)) {
-            throw new KestrelException(
-                    group + " has not finished its snapshot after " + SNAPSHOT.toMinutes() + " minutes");
-        }
+    private DirectBuffer readSnapshot(String group, long offset) {
+        return requireNonNull(leaders.get(group)).control(call -> new NodeMessage.ReadSnapshot(call, offset), CALL);
+    }
+
+    private Positions copySnapshot(String group, DirectBuffer first) throws IOException {
         Path file = Backup.snapshotIn(folder, group);
         try (OutputStream out = create(file)) {
-            long[] offset = {0};
-            DirectBuffer piece;
-            do {
-                piece = node.control(call -> new NodeMessage.ReadSnapshot(call, offset[0]), CALL);
+            long offset = 0;
+            for (DirectBuffer piece = first; piece.capacity() > 0; piece = readSnapshot(group, offset)) {
                 write(piece, out);
-                offset[0] += piece.capacity();
-            } while (piece.capacity() > 0);
+                offset += piece.capacity();
+            }
         }
         try (Disk.File copy = FileDisk.reading(file)) {
             InputStream image = Transplant.imageIn(copy);
@@ -202,7 +201,7 @@ public final class BackupTaker {
         Path file = Backup.recordIn(folder, stream.name());
         try (LedgerRecord record = new LedgerRecord(cluster);
                 OutputStream out = create(file)) {
-            for (Gap gap : Export.write(record, stream.name(), stream.after().id(), out)) {
+            for (Gap gap : Export.write(record, stream.name(), stream.after(), out)) {
                 if (!gap.isJump()) {
                     progress.accept(
                             "no ledger has " + gap.range() + " of " + stream.name() + ", so the backup lacks them");
@@ -221,7 +220,7 @@ public final class BackupTaker {
         return Await.value(
                         CALL,
                         () -> Optional.of(cluster.bus().call(new BusCall.Describe(stream), CALL))
-                                .filter(bus -> bus.tail().id() >= last.id()))
+                                .filter(bus -> bus.tail().id() >= last.id() || Generations.isStart(last.id())))
                 .orElseThrow(() -> new KestrelException("the bus does not hold " + stream + " through ID " + last.id()))
                 .consumers()
                 .stream()

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Waiting;
+import io.kestrel.operations.Await;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Rules;
 import io.kestrel.stream.Positions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.function.LongFunction;
  */
 final class Cut {
     private static final Duration CALL = Duration.ofSeconds(30);
+    private static final Duration SNAPSHOT = Duration.ofMinutes(30);
 
     private final Wiring wiring;
     private final Map<String, NodeClient> leaders;
@@ -30,6 +34,33 @@ final class Cut {
     Cut(Wiring wiring, Map<String, NodeClient> leaders) {
         this.wiring = wiring;
         this.leaders = leaders;
+    }
+
+    /**
+     * Waits until no leader is writing a snapshot, and each has one of at least the given index. Meanwhile, and for a few
+     * seconds more, they start none of their own, which would delay the cut's or replace it.
+     */
+    void awaitSnapshots(Map<String, Long> indexes) throws IOException {
+        Map<String, Rules> rules = mapped(
+                ask(wiring.groups(), node -> node.controlAsync(NodeMessage.GetRules::new, CALL)), Rules.CODEC::decode);
+        List<String> holding = wiring.groups().stream()
+                .filter(group -> requireNonNull(rules.get(group)).known() >= NodeMessage.HoldSnapshots.SINCE_RULES)
+                .toList();
+        boolean done = Await.until(SNAPSHOT, () -> {
+            Map<String, Boolean> idle = ask(
+                    holding,
+                    node -> node.controlAsync(NodeMessage.HoldSnapshots::new, CALL)
+                            .handle((reply, refusal) -> refusal == null));
+            // This fails if the refusal came from a node that has gone.
+            Map<String, NodeStatus> statuses = ask(wiring.groups(), node -> node.statusAsync(CALL));
+            return !idle.containsValue(false)
+                    && statuses.entrySet().stream()
+                            .allMatch(
+                                    each -> each.getValue().snapshotIndex() >= indexes.getOrDefault(each.getKey(), 0L));
+        });
+        if (!done) {
+            throw new KestrelException("a snapshot is not finished after " + SNAPSHOT.toMinutes() + " minutes");
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Backfill;
+import io.kestrel.ledger.Gap;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.NodeProcess;
@@ -52,22 +53,25 @@ public final class LedgerRestorer {
         forEachStream((name, stream, database) -> fill(name, backup.published(stream), database));
     }
 
-    /** Without the bus, each stream then jumps to where the plan starts it. */
+    /** Each stream then jumps to where the plan starts it. */
     void restoreAndJump(Plan plan) throws IOException {
         forEachStream((name, stream, database) -> {
             Manifest.Published saved = backup.published(stream);
             fill(name, saved, database);
             long postedId = database.cursor().id();
             if (postedId < saved.after().id()) {
-                report.accept(name + "its database has lost "
-                        + Wiring.range(postedId, saved.after().id()) + ", which are older than the backup's messages");
+                if (!Generations.isStart(saved.after().id())) {
+                    report.accept(name + "its database has lost "
+                            + Wiring.range(postedId, saved.after().id())
+                            + ", which are older than the backup's messages");
+                }
                 database.skipTo(saved.after());
                 fill(name, saved, database);
             } else if (postedId > saved.last().id() && !Generations.isStart(postedId)) {
                 report.accept(name + "it holds " + Wiring.range(saved.last().id(), postedId)
                         + ", which the restored balances lack");
             }
-            database.skipTo(plan.startOf(stream));
+            database.passOver(new Gap(saved.last(), plan.startOf(stream), Gap.Cause.RESTORE));
         });
     }
 
@@ -85,7 +89,7 @@ public final class LedgerRestorer {
         long postedId = database.cursor().id();
         if (backup.hasRecordOf(saved.name())) {
             try (InputStream record = Files.newInputStream(Backup.recordIn(backup.folder(), saved.name()))) {
-                database.load(record);
+                database.load(record, saved.last());
             }
         }
         if (database.cursor().id() >= saved.after().id()) {
