@@ -62,7 +62,7 @@ final class RecoveryCommands {
         @Option(names = "--accept-data-loss", description = "Go on although the backup lacks something, or may.")
         private boolean acceptLoss;
 
-        @Option(names = "--bus-lost", description = "The bus is gone too. Make a new one, and let IDs jump.")
+        @Option(names = "--bus-lost", description = "The bus is gone too. Make a new one.")
         private boolean busLost;
 
         @Option(
@@ -120,7 +120,10 @@ final class RecoveryCommands {
             } else {
                 new Restorer(backup, plan, System.out::println).apply(cluster);
                 System.out.println("This machine is in generation " + plan.generation() + ". Next, run up"
-                        + (plan.busLost() ? ", and then repair-bus --consumers-from " + folder : ""));
+                        + (plan.busLost() ? ", and then repair-bus --consumers-from " + folder : "")
+                        + (plan.losesData()
+                                ? ". The venue will be halted: repeat the changes that you need, and then run resume."
+                                : ""));
             }
         }
 

@@ -41,7 +41,7 @@ class BackupTest {
     Path dir;
 
     @Test
-    void aBackupUnderLoadIsOneMomentAndItsRestoreGoesOnFromTheBussTail() throws IOException {
+    void aBackupUnderLoadIsOneMomentAndItsRestoreMovesToNewIds() throws IOException {
         Path backup = dir.resolve("backup");
         try (TestCluster local =
                         new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2 --matching-groups 2");
@@ -72,14 +72,21 @@ class BackupTest {
             local.ok("restore --accept-data-loss --save-missing " + dir + " --from " + backup);
             assertThat(Files.readAllLines(dir.resolve("results-1.csv")).stream().skip(1))
                     .containsExactlyElementsOf(before.subList((int) savedId, (int) tailId));
+            assertThat(Files.readAllLines(local.dir().resolve("before-generation-2/bus/results-1.csv")).stream()
+                            .skip(1))
+                    .as("what the consumer had yet to read")
+                    .containsExactlyElementsOf(before);
             local.ok("up");
+            local.ok("cancel-only");
 
             cancelEverything(cluster);
             local.ok("verify");
             assertThat(local.ok("balances").stream().skip(1)).isNotEmpty().allMatch(row -> row.endsWith(",0"));
-            List<String> after = readFromBus(cluster, tailId + 1);
-            assertThat(after.subList(0, before.size())).isEqualTo(before);
-            assertThat(after.get(before.size())).startsWith((tailId + 1) + "," + tailId + ",");
+            long startId = Generations.start(2);
+            assertThat(local.ok("sync --node bus-1-a --stream results-1 --from " + (startId + 1) + " --to "
+                            + (startId + 1)))
+                    .anyMatch(row -> row.startsWith((startId + 1) + "," + startId + ","));
+            local.ok("resume");
             local.run("sync --node matching-1-a --stream results-1 --from " + tailId + " --to " + tailId)
                     .failedWith(3, "trimmed");
             local.ok(Tapes.load(dir, 500, 2));
@@ -163,6 +170,7 @@ class BackupTest {
                     .hasSize(1 + (int) published(backup, "results-1").last().id());
             local.ok("up");
             local.ok("repair-bus --consumers-from " + backup);
+            local.ok("resume");
             local.ok(load);
 
             assertThat(local.ok("verify")).anyMatch(line -> line.contains("trades-1 once"));

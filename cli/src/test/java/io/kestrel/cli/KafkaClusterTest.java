@@ -176,6 +176,34 @@ class KafkaClusterTest {
     }
 
     @Test
+    void aRestoreThatLosesDataJumpsInTopicsThatKeepTheOldMessages(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            test.up("--replicas 1 --kafka " + kafka.bootstrap());
+            String load = Tapes.load(folder, 200, 1);
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("backup"));
+            test.ok(load);
+            test.ok("down");
+
+            test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
+            test.ok("up");
+
+            // No result or trade has yet shown the topics the jump.
+            test.ok("repair-bus");
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("halted"));
+            test.awaitStatus("health", status -> status.nodes().stream().allMatch(ClusterStatus.NodeState::isHealthy));
+            test.ok("verify");
+            test.ok("resume");
+            test.ok(load);
+            try (Cluster cluster = test.open();
+                    var audit = StreamConsumer.resume(cluster.bus(), RESULTS, "audit", Generations.founding(2))) {
+                assertThat(audit.poll(TestCluster.PATIENCE).get(0).prevId()).isEqualTo(Generations.start(2));
+            }
+            test.ok("add-group oms");
+            test.ok("verify");
+        }
+    }
+
+    @Test
     void theRecordIsRightAfterAWokenLeaderAndAnOutageOfEveryBroker(@TempDir Path parent) throws IOException {
         try (var scratch = new ScratchCluster(parent, layout(ScratchCluster.freePorts()))) {
             var workload = new Workload(Workload.Mix.BURST, 500, 20, 0, 4, 20, false, 1);

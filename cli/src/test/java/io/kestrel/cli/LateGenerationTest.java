@@ -85,5 +85,6 @@ class LateGenerationTest extends SharedVenue {
         venue.processes.ok("down");
         venue.processes.ok("restore --accept-data-loss --from " + backup + " " + options);
         venue.processes.ok("up");
+        venue.processes.ok("resume");
     }
 }

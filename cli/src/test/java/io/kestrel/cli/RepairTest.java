@@ -131,6 +131,8 @@ class RepairTest {
                     .holderOf(1)
                     .change(new OmsChange.Transfer("lost", List.of(new OmsChange.Movement(1, 0, 5))));
             local.ok("revoke trade 3");
+            // Neither the admission nor verify may take this for order management's own.
+            GuestPublisher.publish(venue.cluster, "reports-1", 1000);
             local.awaitStatus(
                     "the changes to be published",
                     status -> status.stream("changes-1")
@@ -249,6 +251,7 @@ class RepairTest {
             test.run("restore --from " + dir.resolve("backup")).failedWith(1, "the backup lacks:");
             test.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
             test.ok("up");
+            test.ok("resume");
             test.ok(Tapes.load(dir, 500, 2));
             test.ok("verify");
         }

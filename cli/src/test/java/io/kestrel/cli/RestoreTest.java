@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.config.ClusterFile;
 import io.kestrel.operations.Cluster;
@@ -39,6 +40,7 @@ class RestoreTest {
             local.ok("restore --plan " + dir.resolve("first") + from);
             local.ok("up");
             local.ok("repair-bus");
+            local.ok("resume");
             String record = " --record " + dir.resolve("record");
             String load = Tapes.load(dir, 500, 1);
             local.ok(load + record);
@@ -108,6 +110,13 @@ class RestoreTest {
             local.ok(restore + " --accept-data-loss");
             local.ok("up");
             assertThat(local.ok("balances")).isEqualTo(balances);
+            assertRevoked(local, 2);
+            try (Cluster cluster = local.open();
+                    var early = new TestTrader(cluster, cluster.tradeKey(1))) {
+                assertThat(early.buy(1, 1, 500)).isEqualTo(Outcome.HALTED);
+            }
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            local.ok("resume");
             local.ok("add-accounts --from 21 --to 22 --oms-group 2");
             local.ok("add-instrument --instrument 5 --symbol LATE --matching-group 2");
             trade(local);
@@ -132,6 +141,7 @@ class RestoreTest {
             local.ok(restore + " --bus-lost");
             local.ok("up");
             local.ok("repair-bus");
+            local.ok("resume");
             growAndTrade(local);
             assertInSecondGeneration(local);
         }
@@ -168,6 +178,28 @@ class RestoreTest {
             local.ok("up");
             local.ok("repair-bus");
             local.ok("verify");
+        }
+    }
+
+    @Test
+    void aRevocationThatOnlyOrderManagementHasOutlivesTheBus() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String from = backUp(local);
+            local.ok("stop bus-1-a");
+            local.ok("revoke trade 2");
+            local.ok("down");
+
+            local.ok("restore --bus-lost --accept-data-loss" + from);
+            local.ok("up");
+
+            assertRevoked(local, 2);
+        }
+    }
+
+    private static void assertRevoked(TestCluster local, int account) throws IOException {
+        try (Cluster cluster = local.open()) {
+            assertThatThrownBy(() -> new TestTrader(cluster, cluster.tradeKey(account)).close())
+                    .hasMessageContaining("revoked");
         }
     }
 

@@ -96,6 +96,7 @@ class UpgradeTest {
             local.ok("verify");
 
             checkVenue(release, atBackup, cluster);
+            local.ok("resume");
             try (Cluster restored = local.open();
                     var buyer = new TestTrader(restored, restored.tradeKey(10))) {
                 assertThat(buyer.buy(LTC, 100_00, 5)).isEqualTo(Outcome.ACCEPTED);

@@ -105,7 +105,8 @@ final class TopicWriter {
         Position tail = fencedTail;
         while (!session.isOver()) {
             for (Block block = session.take(appender.isIdle() ? WAKE_MS : 0); block != null; block = session.take(0)) {
-                if (!block.after().equals(tail) && !(tail.id() == 0 && Generations.isFounding(block.after()))) {
+                if (!block.after().equals(tail)
+                        && !(tail.id() < block.after().id() && Generations.isFounding(block.after()))) {
                     throw new KestrelException("OUT_OF_ORDER: a block after " + block.after() + " came at " + tail);
                 }
                 tail = block.last();

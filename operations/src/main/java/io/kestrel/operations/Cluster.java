@@ -157,7 +157,7 @@ public final class Cluster implements AutoCloseable {
                 && kafka.call(new BusCall.Describe(stream), Duration.ofSeconds(30))
                                 .tail()
                                 .id()
-                        == 0;
+                        < lastId;
     }
 
     public NodeClient node(String name) {

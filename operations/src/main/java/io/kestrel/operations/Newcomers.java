@@ -6,6 +6,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -37,7 +38,7 @@ final class Newcomers {
         this.maintenance = new Maintenance(cluster, progress -> {});
     }
 
-    /** A group that was registered after a trim cannot read from the start, and has no orders there to read about. */
+    /** A group that was registered after a trim or a jump cannot read from the start, and has no orders there to read about. */
     void startReading() throws IOException {
         for (BusCall.Register consumer : Setup.consumers(cluster.config())) {
             if (!Streams.kind(consumer.consumer()).equals("oms")) {
@@ -45,7 +46,7 @@ final class Newcomers {
             }
             BusCall.Cursors stream = cluster.bus().call(new BusCall.Describe(consumer.stream()), TIMEOUT);
             long trimmedId = stream.trimmed().id();
-            if (trimmedId > 0
+            if ((trimmedId > 0 || Generations.of(stream.tail().id()) > 1)
                     && stream.consumers().stream()
                             .anyMatch(cursor ->
                                     cursor.consumer().equals(consumer.consumer()) && cursor.id() <= trimmedId)) {

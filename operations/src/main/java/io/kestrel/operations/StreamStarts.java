@@ -11,7 +11,7 @@ import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.time.Duration;
 
-/** A group that is added after a restore starts its streams in that generation's range. This takes their readers there. */
+/** Takes the bus and order management to where streams start afresh in a generation's range: after a restore that loses data, and in a group that is added after any restore. */
 final class StreamStarts {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -37,7 +37,7 @@ final class StreamStarts {
         }
     }
 
-    /** Neither step ever moves back. An empty Kafka topic starts wherever its first message does. */
+    /** Neither step ever moves back. A Kafka topic gets there with the first message. */
     private void open(String stream, Position start) throws IOException {
         if (Streams.kind(stream).equals("results")) {
             for (int oms = 1; oms <= config.groups("oms"); oms++) {

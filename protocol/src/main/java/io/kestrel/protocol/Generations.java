@@ -33,8 +33,8 @@ public final class Generations {
     }
 
     /**
-     * What the first message follows, in the streams of a group that is founded in a generation. Its checksum tells it
-     * from the jump of a restore, which the bus takes only in a repair.
+     * What the first message follows, in a stream that starts afresh in a generation. Its checksum tells it from the
+     * jump of a restore onto a new built-in bus, which that takes only in a repair.
      */
     public static Position founding(long generation) {
         return new Position(start(generation), 1);

@@ -254,8 +254,9 @@ public final class Publisher {
             if (!this.equals(attempt)) {
                 return;
             }
-            boolean founding =
-                    held.id() == 0 && receiver.startsAtFounding() && Generations.isFounding(buffer.trimmed());
+            boolean founding = held.id() < buffer.trimmedId()
+                    && receiver.startsAtFounding()
+                    && Generations.isFounding(buffer.trimmed());
             Position tail = founding ? buffer.trimmed() : held;
             if (tail.id() > buffer.lastId()) {
                 alarm("holds " + buffer.name() + " through " + tail.id() + ", but this group has produced only "

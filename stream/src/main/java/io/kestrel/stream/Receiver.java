@@ -28,7 +28,7 @@ public interface Receiver {
         return true;
     }
 
-    /** Whether, while it is empty, it takes a first block that follows the founding of a group in a later generation. */
+    /** Whether it takes a block that follows the founding of a stream in a later generation than its tail's. */
     default boolean startsAtFounding() {
         return false;
     }

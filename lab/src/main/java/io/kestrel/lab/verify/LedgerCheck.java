@@ -63,7 +63,7 @@ final class LedgerCheck {
         for (String stream : Ledgers.streams(cluster.config())) {
             Position end = ends.get(stream);
             if (end != null) {
-                checkStream(status, stream, cluster.isAwaitingFirstMessage(stream, end.id()) ? Position.START : end);
+                checkStream(status, stream, end);
             }
         }
         if (!losses.isEmpty()) {
@@ -107,12 +107,16 @@ final class LedgerCheck {
         if (!ledger.role().equals("serving")) {
             return Optional.empty();
         }
-        awaitPosting(ledger, stream, end);
+        // A topic shows a running ledger the start of a generation only with its first message.
+        boolean unstarted = cluster.isAwaitingFirstMessage(stream, end.id());
+        if (!unstarted) {
+            awaitPosting(ledger, stream, end);
+        }
         Audit audit = new LedgerClient(cluster.node(ledger.name())).audit(stream, AUDIT_TIMEOUT);
         if (!audit.fault().isEmpty()) {
             throw new BrokenPromiseException(ledger.name() + ": " + audit.fault());
         }
-        if (!audit.cursor().equals(end)) {
+        if (!audit.cursor().equals(end) && !(unstarted && audit.cursor().id() < end.id())) {
             if (cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).tail().id() > end.id()) {
                 throw new KestrelException(
                         "trading resumed before " + ledger.name() + " could be compared with " + stream);

@@ -13,12 +13,15 @@ import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.Market;
 import io.kestrel.operations.Venue;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,9 @@ public final class Verifier {
     private final Consumer<String> findings;
     private final FundsCheck funds;
     private List<Long> versions = List.of();
+
+    /** A guest's stream on a bus group may have the name of one that never goes there. */
+    private record Source(String stream, String guestOf) {}
 
     private Verifier(Cluster cluster, Consumer<String> findings) {
         this.cluster = cluster;
@@ -121,23 +127,25 @@ public final class Verifier {
 
     /** Returns where the streams end. */
     private Map<String, Position> checkStreams(ClusterStatus status) throws IOException {
-        Map<String, List<NodeConfig>> holders = new TreeMap<>();
-        Map<String, Long> lastIds = new HashMap<>();
+        Map<Source, List<NodeConfig>> holders =
+                new TreeMap<>(Comparator.comparing(Source::stream).thenComparing(Source::guestOf));
+        Map<Source, Long> lastIds = new HashMap<>();
         for (NodeState node : status.nodes()) {
             NodeStatus replica = node.replica();
             for (NodeStatus.Output output :
                     replica != null && node.isHealthy() ? replica.outputs() : List.<NodeStatus.Output>of()) {
-                holders.computeIfAbsent(output.name(), stream -> new ArrayList<>())
-                        .add(node.config());
-                lastIds.merge(output.name(), output.last().id(), Math::max);
+                boolean guest = Streams.kind(node.group()).equals("bus") && BusCall.isGuestStream(output.name());
+                Source source = new Source(output.name(), guest ? node.group() : "");
+                holders.computeIfAbsent(source, unused -> new ArrayList<>()).add(node.config());
+                lastIds.merge(source, output.last().id(), Math::max);
             }
         }
         Map<String, Position> ends = new ConcurrentHashMap<>();
         try (Taps taps = new Taps(cluster)) {
             Together.<String>all(holders.entrySet().stream().map(held -> () -> {
-                        String stream = held.getKey();
+                        String stream = held.getKey().stream();
                         StreamCheck.Agreed agreed = new StreamCheck(
-                                        cluster, taps, stream, requireNonNull(lastIds.get(stream)))
+                                        cluster, taps, stream, requireNonNull(lastIds.get(held.getKey())))
                                 .check(
                                         held.getValue(),
                                         cluster.config().publishedStreams().contains(stream));

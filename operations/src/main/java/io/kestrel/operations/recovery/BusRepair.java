@@ -89,7 +89,9 @@ public final class BusRepair {
             throw new KestrelException("the bus is ahead: its sender lacks "
                     + Wiring.range(producedId, bus.tail().id()) + ", and needs a restore");
         }
-        if (bus.tail().id() < own.trimmed().id()) {
+        // On Kafka the sender takes this jump itself, with its first message.
+        boolean founding = cluster.bus() instanceof KafkaBus && Generations.isFounding(own.trimmed());
+        if (bus.tail().id() < own.trimmed().id() && !founding) {
             if (cluster.bus() instanceof KafkaBus kafka) {
                 skipOnKafka(kafka, sender, own);
             } else {

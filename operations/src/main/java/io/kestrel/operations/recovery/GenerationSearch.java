@@ -62,10 +62,10 @@ final class GenerationSearch {
         highest = Math.max(highest, Generations.of(id));
     }
 
-    /** The newest generation that has fenced the bus, or 0 if the bus is new. */
-    void onFence(long generation) {
+    /** The newest generation that has fenced the bus, or 0 if the bus is new. It is proof only if the bus cannot have lost its tail. */
+    void onFence(long generation, boolean busWhole) {
         highest = Math.max(highest, generation);
-        proven |= generation > 0;
+        proven |= generation > 0 && busWhole;
     }
 
     /** {@code stated} is one that the operator knows to be above all that were used, or 0. */

@@ -5,8 +5,9 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.NodeProcess;
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
@@ -25,16 +26,21 @@ import java.util.TreeMap;
 final class LastWord {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** Where a group's streams end, and which keys it refuses. */
+    record Heard(Positions positions, List<Identity> revoked) {}
+
     private final Cluster cluster;
     private final Wiring wiring;
+    private final boolean busLost;
 
-    LastWord(Cluster cluster) {
+    LastWord(Cluster cluster, boolean busLost) {
+        this.busLost = busLost;
         this.cluster = cluster;
         this.wiring = new Wiring(cluster.config());
     }
 
-    /** Where the streams of each group end that could be heard from this machine. Leaves the groups stopped. */
-    Map<String, Positions> hear() throws IOException {
+    /** Each group that could be heard from this machine. Leaves the groups stopped. */
+    Map<String, Heard> hear() throws IOException {
         Map<String, List<NodeProcess>> started = new TreeMap<>();
         try {
             for (String group : wiring.ofKind("oms")) {
@@ -46,15 +52,15 @@ final class LastWord {
                     }
                 }
             }
-            Map<String, Positions> heard = new TreeMap<>();
+            Map<String, Heard> heard = new TreeMap<>();
             for (Map.Entry<String, List<NodeProcess>> group : started.entrySet()) {
                 Await.until(
                         PATIENCE,
                         () -> !runs(group.getKey(), group.getValue())
                                 || leaderAtEnd(group.getKey())
-                                        .filter(leader -> isAtRest(group.getKey(), leader))
+                                        .filter(leader -> busLost || isAtRest(group.getKey(), leader.positions()))
                                         .isPresent());
-                leaderAtEnd(group.getKey()).ifPresent(leader -> heard.put(group.getKey(), Positions.of(leader)));
+                leaderAtEnd(group.getKey()).ifPresent(leader -> heard.put(group.getKey(), leader));
             }
             return heard;
         } finally {
@@ -86,18 +92,19 @@ final class LastWord {
         return 2 * count > cluster.config().members(group).size();
     }
 
-    /** The leader's status, once it has applied all that the group ever committed. */
-    private Optional<NodeStatus> leaderAtEnd(String group) throws IOException {
+    /** The leader's word, once it has applied all that the group ever committed. */
+    private Optional<Heard> leaderAtEnd(String group) throws IOException {
         Optional<ClusterStatus.NodeState> leader = cluster.status().leader(group);
         try {
             if (leader.isPresent()) {
                 // A query is answered only after all earlier entries.
-                cluster.venue()
+                List<Identity> revoked = cluster.venue()
                         .groups()
                         .get(Streams.source(group) - 1)
                         .within(PATIENCE)
-                        .venue();
-                return Optional.of(cluster.node(leader.get().name()).status(PATIENCE));
+                        .revocations();
+                return Optional.of(
+                        new Heard(Positions.of(cluster.node(leader.get().name()).status(PATIENCE)), revoked));
             }
         } catch (KestrelException ignored) {
             // It has stopped or lost the lead.
@@ -105,20 +112,28 @@ final class LastWord {
         return Optional.empty();
     }
 
-    /** Whether it has read all that the bus has for it, and the bus has all that it wrote. */
-    private boolean isAtRest(String group, NodeStatus leader) {
-        Positions own = Positions.of(leader);
+    /** Whether it has read all that the bus has for it, and the bus has all of its output that it can take. */
+    private boolean isAtRest(String group, Positions own) {
+        boolean published = true;
+        boolean heldBack = false;
         for (String stream : cluster.config().publishedStreams()) {
             long tailId = cluster.bus()
                     .call(new BusCall.Describe(stream), PATIENCE)
                     .tail()
                     .id();
-            boolean behind = wiring.inputsOf(group).contains(stream)
-                    && own.received(stream).id() < tailId;
-            if (behind || own.output(stream).last().id() > tailId) {
-                return false;
+            if (wiring.inputsOf(group).contains(stream)) {
+                long receivedId = own.received(stream).id();
+                if (receivedId < tailId) {
+                    return false;
+                }
+                // Trades wait for their results, which only matching could give back to the bus.
+                heldBack |= receivedId > tailId && !Generations.isStart(receivedId);
             }
+            long lastId = own.output(stream).last().id();
+            published &= lastId <= tailId
+                    || Generations.isStart(lastId)
+                    || (heldBack && Streams.kind(stream).equals("trades"));
         }
-        return true;
+        return published;
     }
 }

@@ -1,7 +1,9 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +13,17 @@ import java.util.List;
  * All that a restore decides, so that every host writes the same state.
  *
  * @param backupTimeMs with {@code cluster}: which backup this is for
- * @param tails the bus's tails; a stream without one starts afresh in the generation's own range of IDs
+ * @param tails of the published streams; any other starts afresh in the generation's own range of IDs
+ * @param revoked keys that stay revoked, although the backup may not know it
  */
-public record Plan(String cluster, long backupTimeMs, long generation, boolean busLost, List<Tail> tails) {
-    /** Where the bus ends. */
+public record Plan(
+        String cluster,
+        long backupTimeMs,
+        long generation,
+        boolean busLost,
+        List<Tail> tails,
+        @Since(2) List<Identity> revoked) {
+    /** What a stream's next message follows. */
     public record Tail(String stream, Position position) {}
 
     public static Plan read(Path file) throws IOException {
@@ -26,6 +35,11 @@ public record Plan(String cluster, long backupTimeMs, long generation, boolean b
 
     public void write(Path file) throws IOException {
         RecordFile.write(file, Plan.class, this);
+    }
+
+    /** Only then do published IDs move to the generation's range. */
+    public boolean losesData() {
+        return tails.stream().allMatch(tail -> tail.position.id() == Generations.start(generation));
     }
 
     /** The restored stream's next message follows this. */

@@ -4,15 +4,14 @@ import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.ledger.Ledgers;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.Change;
-import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Generations;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,6 @@ import java.util.function.Consumer;
 /** Reads what was published after a backup or a survivor ends: from the ledgers, and then from the bus. */
 record Remains(Cluster cluster, boolean busLost) {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
-    private static final int MOST_NAMED = 1000;
 
     /** How far any ledger that can be read has posted a stream; 0 if there is none. */
     long postedId(String stream) throws IOException {
@@ -34,35 +32,20 @@ record Remains(Cluster cluster, boolean busLost) {
         }
     }
 
-    /** A line for each transfer, revocation and other change in a range, and for each part that nobody can supply. */
-    List<String> changes(String stream, long afterId, long lastId) throws IOException {
-        List<String> lines = new ArrayList<>();
-        long[] unnamed = {0};
-        List<String> unread = read(stream, afterId, lastId, block -> {
-            Reader messages = new Reader().wrap(block.messages());
-            Reader message = new Reader();
-            for (long id = block.after().id() + 1; id <= lastId && messages.nextMessage(message); id++) {
-                Change change = Change.CODEC.read(message);
-                // An opening restates what was there, so to lose one is to lose nothing.
-                if (change.event() instanceof Change.Operated operated) {
-                    // A key that works again is a danger until somebody acts, so each is named.
-                    if (lines.size() < MOST_NAMED || operated.action().startsWith("revoke")) {
-                        lines.add(stream + ": ID " + id + ", at " + Instant.ofEpochMilli(change.timeMs()) + " by "
-                                + printable(operated.by() + ": " + operated.action()));
-                    } else {
-                        unnamed[0]++;
-                    }
-                }
+    /** The same once a ledger has posted through an ID, or none gets any further. */
+    long awaitPosted(String stream, long lastId) throws IOException {
+        long postedId = postedId(stream);
+        while (isRecorded(stream) && postedId < lastId) {
+            long beforeId = postedId;
+            if (!Await.until(TIMEOUT, () -> postedId(stream) > beforeId)) {
+                break;
             }
-        });
-        if (unnamed[0] > 0) {
-            lines.add(stream + ": " + unnamed[0] + " more changes, through ID " + lastId);
+            postedId = postedId(stream);
         }
-        unread.forEach(range -> lines.add(stream + ": " + range + ", which neither the bus nor a ledger can supply"));
-        return lines;
+        return postedId;
     }
 
-    /** Visits the messages after one ID, through another. Returns the ranges that it had to pass over. */
+    /** Visits the messages after one ID, through another. Returns the ranges that it had to pass over, apart from jumps. */
     List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) throws IOException {
         Progress progress = new Progress(afterId, visitor);
         if (afterId < lastId && isRecorded(stream)) {
@@ -98,13 +81,8 @@ record Remains(Cluster cluster, boolean busLost) {
         }
     }
 
-    private boolean isRecorded(String stream) {
+    boolean isRecorded(String stream) {
         return Ledgers.isRecorded(stream) && !Ledgers.all(cluster.config()).isEmpty();
-    }
-
-    /** A transfer's ID is its sender's text, which must not forge a line of the list. */
-    private static String printable(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
     }
 
     private static final class Progress implements Consumer<Block> {
@@ -126,7 +104,9 @@ record Remains(Cluster cluster, boolean busLost) {
 
         void passOver(long throughId) {
             if (throughId > id) {
-                passed.add(Wiring.range(id, throughId));
+                if (!Generations.isStart(throughId)) {
+                    passed.add(Wiring.range(id, throughId));
+                }
                 id = throughId;
             }
         }

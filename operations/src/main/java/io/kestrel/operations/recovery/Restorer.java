@@ -5,6 +5,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.node.Node;
+import io.kestrel.oms.LossyRestore;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Creation;
@@ -12,12 +13,15 @@ import io.kestrel.operations.DataDisks;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Envelope;
 import io.kestrel.replication.Settings;
 import io.kestrel.replication.Transplant;
 import io.kestrel.stream.Positions;
@@ -28,11 +32,11 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
 
 /** Carries out a plan for the nodes on this machine. It deletes nothing, and may be run again if it is interrupted. */
 public final class Restorer {
@@ -67,12 +71,17 @@ public final class Restorer {
                 restoreReplica(config, node);
             }
         }
-        if (plan.busLost()) {
+        if (plan.losesData()) {
             ledgers.restoreAndJump(plan);
-            export(old.file().resolveSibling(SET_ASIDE + plan.generation()));
+            export(asideOf(old, plan));
         } else {
             ledgers.restore();
         }
+    }
+
+    /** Where messages are saved for consumers that will no longer find them on the bus. */
+    static Path asideOf(Cluster cluster, Plan plan) {
+        return cluster.file().resolveSibling(SET_ASIDE + plan.generation());
     }
 
     /** Groups that were added after the backup start empty. */
@@ -91,7 +100,7 @@ public final class Restorer {
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeProcess process : cluster.localProcesses()) {
             NodeConfig node = process.node();
-            if (plan.busLost() || !Planner.outlivesRestore(node)) {
+            if (isChanged(node)) {
                 if (process.isRunning()) {
                     throw new KestrelException("a restore needs " + node.name() + " stopped");
                 }
@@ -105,6 +114,13 @@ public final class Restorer {
             }
         }
         return nodes;
+    }
+
+    /** A ledger is taken over a jump while it is stopped, since a Kafka topic cannot show it one. */
+    private boolean isChanged(NodeConfig node) {
+        return node.group().equals(NodeConfig.LEDGER)
+                ? plan.losesData()
+                : plan.busLost() || !Planner.outlivesRestore(node);
     }
 
     private void restoreReplica(ClusterConfig config, NodeConfig node) throws IOException {
@@ -134,18 +150,24 @@ public final class Restorer {
                 + "; what its folder held is in " + aside);
     }
 
-    /** A group that is younger than the backup gets no state, and borrows only its place in the log from another. */
+    /** A group that is younger than the backup gets no state, and borrows only its place in the log from another. The setup gives it the halt and the revocations before any account. */
     private void found(Settings settings, Disk disk, Scratchpad witness, Wiring wiring) throws IOException {
         String group = settings.group();
         boolean saved = backup.manifest().groups().contains(group);
-        DirectBuffer head = Writer.copyOf(Positions.ENVELOPE.seal(newHead(wiring, group)));
+        InputStream head = sealed(Positions.ENVELOPE, newHead(wiring, group));
+        InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
+                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked()))
+                : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), saved ? group : "oms-1"))) {
             Transplant.found(settings, disk, witness, snapshot, image -> {
                 Positions.ENVELOPE.read(image);
-                return new SequenceInputStream(
-                        new ByteArrayInputStream(head.byteArray()), saved ? image : InputStream.nullInputStream());
+                return saved ? new SequenceInputStream(Collections.enumeration(List.of(head, image, end))) : head;
             });
         }
+    }
+
+    private static <T> InputStream sealed(Envelope<T> envelope, T value) {
+        return new ByteArrayInputStream(Writer.copyOf(envelope.seal(value)).byteArray());
     }
 
     /** The ballot moves first, so that a half-emptied folder never passes for a member. */
@@ -176,11 +198,13 @@ public final class Restorer {
                         .distinct()
                         .map(stream -> new Positions.Output(stream, plan.startOf(stream), plan.startOf(stream)))
                         .toList(),
-                old.revoked(),
+                Stream.concat(old.revoked().stream(), plan.revoked().stream().filter(Identity::reachesReplicas))
+                        .distinct()
+                        .toList(),
                 plan.generation());
     }
 
-    /** The new bus will not have these, and other consumers may not have read them. */
+    /** No sender holds these any more, and other consumers may not have read them. */
     private void export(Path folder) throws IOException {
         for (Manifest.Published stream : backup.manifest().streams()) {
             try (CsvFile file = new CsvFile(folder, stream.name())) {

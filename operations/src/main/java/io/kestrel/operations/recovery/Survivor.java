@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -117,8 +118,12 @@ public final class Survivor {
                 .toList();
         return givenUp.isEmpty()
                 ? List.of()
-                : new Remains(cluster, false)
-                        .changes(stream, heldId, givenUp.get(0).tail().id());
+                : new LostChanges(
+                                new Remains(cluster, false),
+                                stream,
+                                heldId,
+                                givenUp.get(0).tail().id())
+                        .lines();
     }
 
     /** Logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
@@ -210,10 +215,25 @@ public final class Survivor {
         }
         status.leader(other)
                 .ifPresentOrElse(
-                        leader -> others.put(other, Positions.of(requireNonNull(leader.replica()))),
+                        leader ->
+                                others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
                         () -> answering.forEach(member -> others.put(
                                 member.name(),
-                                rehearse(member.name(), List.of()).positions())));
+                                withoutGuests(
+                                        other,
+                                        rehearse(member.name(), List.of()).positions()))));
+    }
+
+    /** A publish key may have given its stream the name of one that never goes to the bus. */
+    private static Positions withoutGuests(String holder, Positions held) {
+        Predicate<String> own = stream -> !Streams.kind(holder).equals("bus") || !BusCall.isGuestStream(stream);
+        return new Positions(
+                held.inputs().stream().filter(input -> own.test(input.name())).toList(),
+                held.outputs().stream()
+                        .filter(output -> own.test(output.stream()))
+                        .toList(),
+                List.of(),
+                0);
     }
 
     private void askKafka() {

@@ -1,0 +1,64 @@
+package io.kestrel.operations.recovery;
+
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Reader;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What a range of a changes stream did, which a backup or a survivor lacks. */
+final class LostChanges {
+    private static final int MOST_NAMED = 1000;
+
+    private final String stream;
+    private final List<String> lines = new ArrayList<>();
+    private final Set<Identity> revoked = new LinkedHashSet<>();
+    private long unnamed;
+
+    LostChanges(Remains remains, String stream, long afterId, long lastId) throws IOException {
+        this.stream = stream;
+        Reader message = new Reader();
+        List<String> unread = remains.read(stream, afterId, lastId, block -> {
+            Reader messages = new Reader().wrap(block.messages());
+            for (long id = block.after().id() + 1; id <= lastId && messages.nextMessage(message); id++) {
+                add(id, Change.CODEC.read(message));
+            }
+        });
+        if (unnamed > 0) {
+            lines.add(stream + ": " + unnamed + " more changes, through ID " + lastId);
+        }
+        unread.forEach(range -> lines.add(stream + ": " + range + ", which neither the bus nor a ledger can supply"));
+    }
+
+    /** A line for each transfer, revocation and other change, and for each part that nobody can supply. */
+    List<String> lines() {
+        return lines;
+    }
+
+    Set<Identity> revoked() {
+        return revoked;
+    }
+
+    /** What has no number in the audit trail only restates what was there, so to lose it is to lose nothing. */
+    private void add(long id, Change change) {
+        if (change.event() instanceof Change.Revoked revocation) {
+            revoked.add(revocation.key());
+        } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
+            if (lines.size() < MOST_NAMED || operated.action().startsWith("revoke")) {
+                lines.add(stream + ": ID " + id + ", at " + Instant.ofEpochMilli(change.timeMs()) + " by "
+                        + printable(operated.by() + ": " + operated.action()));
+            } else {
+                unnamed++;
+            }
+        }
+    }
+
+    /** A transfer's ID is its sender's text, which must not forge a line of the list. */
+    private static String printable(String text) {
+        return text.replaceAll("\\p{Cc}", "?");
+    }
+}
