@@ -1,0 +1,233 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Layout;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.TradingState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Puts real processes through every kind of recovery, in an order drawn from a seed, with business and a full check after
+ * each. Try others with {@code -Dchain.seeds=2,3,4}.
+ */
+class RecoveryChainTest {
+    private static final String BUS = "bus-1-a";
+    private static final String OMS = "oms-1-a";
+
+    private enum Step {
+        ADD_OMS,
+        ADD_MATCHING,
+        RESTORE_WHOLE,
+        RESTORE,
+        RESTORE_WITHOUT_BUS,
+        RESTORE_RECORD,
+        REFILL_LOST_TAIL,
+        RESTORE_ON_LOST_TAIL,
+        FORCE_STALE_OMS
+    }
+
+    private record Saved(Path folder, Dealings.State state) {}
+
+    @TempDir
+    Path dir;
+
+    private final List<Saved> backups = new ArrayList<>();
+    private final List<Path> oldBuses = new ArrayList<>();
+
+    static LongStream seeds() {
+        return Stream.of(System.getProperty("chain.seeds", "1").split(",", -1)).mapToLong(Long::parseLong);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noIdGetsASecondContentAndEveryStatementAddsUp(long seed) throws IOException {
+        Random random = new Random(seed);
+        List<Step> steps = new ArrayList<>(List.of(Step.values()));
+        Collections.shuffle(steps, random);
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            create(local);
+            Chain chain = new Chain(local, new Dealings(local, random), random);
+            chain.dealings.doBusiness();
+            chain.backUp();
+            chain.dealings.doBusiness();
+            for (Step step : steps) {
+                try {
+                    chain.take(step);
+                    chain.dealings.check();
+                    chain.dealings.doBusiness();
+                } catch (AssertionError | RuntimeException e) {
+                    throw new AssertionError("seed " + seed + " failed at " + step + " of " + steps, e);
+                }
+            }
+        }
+    }
+
+    /** Nothing is trimmed but by a recovery, so every message can be compared, however slow the machine. */
+    private static void create(TestCluster local) throws IOException {
+        Layout layout = new Layout().port(local.port()).replicas(1).gateways(1);
+        Cluster.create(local.dir(), layout.instruments(1).accounts(2)).close();
+        Path file = Cluster.fileIn(local.dir());
+        Files.writeString(
+                file, Files.readString(file).replaceFirst("(?m)^#? ?trim_margin_ms = .*", "trim_margin_ms = 3600000"));
+        try (Cluster cluster = local.open()) {
+            assertThat(cluster.config().tuning().trimMarginMs()).isEqualTo(3_600_000);
+            cluster.up();
+        }
+    }
+
+    private final class Chain {
+        final TestCluster local;
+        final Dealings dealings;
+        final Random random;
+
+        Chain(TestCluster local, Dealings dealings, Random random) {
+            this.local = local;
+            this.dealings = dealings;
+            this.random = random;
+        }
+
+        void take(Step step) throws IOException {
+            switch (step) {
+                case ADD_OMS -> local.ok("add-group oms");
+                case ADD_MATCHING -> local.ok("add-group matching");
+                case RESTORE_WHOLE -> restoreWhole();
+                case RESTORE -> restore(pick(backups), false);
+                case RESTORE_WITHOUT_BUS -> restore(pick(backups), true);
+                case RESTORE_RECORD -> restoreRecord();
+                case REFILL_LOST_TAIL -> refillLostTail();
+                case RESTORE_ON_LOST_TAIL -> restoreOnLostTail();
+                case FORCE_STALE_OMS -> forceStaleOms();
+            }
+        }
+
+        Saved backUp() {
+            Saved saved = new Saved(dir.resolve("backup-" + backups.size()), dealings.state());
+            local.ok("backup --hold-ms 1000 --to " + saved.folder);
+            backups.add(saved);
+            return saved;
+        }
+
+        private void restoreWhole() throws IOException {
+            Saved saved = backUp();
+            List<Long> ends = dealings.lastIds("results", "trades");
+            local.ok("down");
+            local.ok("restore --from " + saved.folder);
+            local.ok("up");
+            assertThat(dealings.lastIds("results", "trades")).isEqualTo(ends);
+        }
+
+        private void restore(Saved saved, boolean busLost) throws IOException {
+            local.ok("down");
+            if (busLost) {
+                oldBuses.clear();
+            }
+            if (busLost && random.nextBoolean()) {
+                erase("ledger-1");
+                dealings.forgetStatement();
+            }
+            local.ok("restore --accept-data-loss --from " + saved.folder + (busLost ? " --bus-lost" : ""));
+            local.ok("up");
+            if (busLost) {
+                local.ok("repair-bus --consumers-from " + saved.folder);
+            }
+            try (Cluster cluster = local.open()) {
+                assertThat(cluster.venue().groups()).allMatch(oms -> oms.venue().state() == TradingState.HALTED);
+                assertThat(dealings.lastIds("results", "trades"))
+                        .containsOnly(Generations.start(cluster.config().generation()));
+            }
+            dealings.returnTo(saved.state);
+            local.ok("resume");
+        }
+
+        private void restoreRecord() throws IOException {
+            Saved saved = backUp();
+            local.ok("stop ledger-1");
+            erase("ledger-1");
+            if (random.nextBoolean()) {
+                // It then records what the bus no longer has as a gap.
+                local.ok("up");
+                local.ok("stop ledger-1");
+            }
+            local.ok("restore --record-only --from " + saved.folder);
+            local.ok("up");
+        }
+
+        private void refillLostTail() throws IOException {
+            publishATail();
+            force(BUS, pick(oldBuses));
+            local.ok("repair-bus");
+        }
+
+        private void restoreOnLostTail() throws IOException {
+            Saved saved = backUp();
+            publishATail();
+            local.ok("stop matching-1-a");
+            force(BUS, pick(oldBuses));
+            restore(saved, false);
+        }
+
+        private void publishATail() throws IOException {
+            oldBuses.add(copyOf(BUS));
+            dealings.doBusiness();
+        }
+
+        private void forceStaleOms() throws IOException {
+            Path stale = copyOf(OMS);
+            local.ok("deposit --account 1 --asset 0 --amount 7 --id lost");
+            local.ok("verify");
+            assertThat(force(OMS, stale)).anyMatch(line -> line.contains("WILL BE LOST") && line.contains("lost: "));
+            local.ok("up");
+            local.ok("repair-bus");
+        }
+
+        private Path copyOf(String node) throws IOException {
+            local.ok("stop " + node);
+            Path copy = Files.createTempDirectory(dir, node).resolve("data");
+            copy(folderOf(node), copy);
+            local.ok("up");
+            return copy;
+        }
+
+        private List<String> force(String node, Path stale) throws IOException {
+            local.ok("stop " + node);
+            erase(node);
+            copy(stale, folderOf(node));
+            local.ok("start " + node);
+            local.awaitStatus(
+                    node + " to recover", status -> status.node(node).role().equals("recovering"));
+            List<String> said = local.ok("force-admission --accept-data-loss " + node);
+            local.awaitStatus(node + " to lead", status -> status.node(node).leads());
+            return said;
+        }
+
+        private void erase(String node) throws IOException {
+            IoUtil.delete(folderOf(node).toFile(), false);
+        }
+
+        private Path folderOf(String node) throws IOException {
+            return local.process(node).node().dataDir();
+        }
+
+        private <T> T pick(List<T> from) {
+            return from.get(random.nextInt(from.size()));
+        }
+    }
+
+    private static void copy(Path from, Path to) {
+        Run.of(List.of("cp", "-a", from.toString(), to.toString())).lines();
+    }
+}
