@@ -21,10 +21,40 @@ move both ends of each stream by rewriting only the head of each image.
 Three backups in a row at 10,000 requests/s held requests for 105, 101 and 91 ms, each at the first attempt, and the
 record of that run passed (85cf1bc, 32 cores at a load average near 100, the tool's cold start of each call included).
 
+**The leaders' own snapshots got in the way.** Once they came every second, 5 of 9 attempts under load failed with "snapshots
+are of different moments". A snapshot that was asked for during another started after the hold had ended, and the next one
+could replace it before it was read.
+
+| Option | Against |
+| --- | --- |
+| Count on automatic snapshots being rare | With a large state one takes seconds, so backups would still fail by chance |
+| Hold requests until the running snapshot ends | Traders wait for those seconds |
+| Abandon the running snapshot | An image must be read to its end before another starts |
+| **Put off automatic snapshots from before the cut until the files are open** | One more message. It lapses after 5 s and yields to a full log, so a dead tool harms nothing |
+
+**The record ran past the cut.** A ledger hands out 4,096 rows at a time, and each stream's file ended with a whole piece. So a
+backup could have a trade and lack the deposit that paid for it. Pieces are now cut when written, and again when read, for older
+backups.
+
 ## Which numbers go on, and which jump
 
-Published IDs go on from the bus's tail, so consumers keep one chain. Nothing survives to say how far the other counters
-had got, so they move by 2^48. That makes a sequence or a report number 7 bytes on the wire, where it was up to 4 or so.
+At first published IDs went on from the bus's tail, so that consumers kept one chain, and jumped only if the bus was gone. But a
+bus that is forced from a stale member, or a Kafka that loses power, has a tail that looks whole. Result 2 went from `cancelled`
+to `fill` that way.
+
+| Option | Against |
+| --- | --- |
+| Go on from the furthest reader | Readers that are not registered, or have not committed, are unseen |
+| Jump only if the bus was ever forced | A third case, and it is silent about Kafka |
+| **Jump whenever anything is lost** | Consumers must be taken over the jump |
+
+That cost is also a gain: a consumer that read on in silence kept trades which the venue had undone. The jump is the position at
+which a late group's streams already started, so `setup`, Kafka's publisher and the ledgers needed no new path. It replaced
+the refusal of a short bus, and the special tail of an empty topic. A restore that loses nothing rests on order management's
+log, and the bus can only take that proof away.
+
+Nothing survives to say how far the other counters had got, so they always move by 2^48. That makes a sequence or a report number
+7 bytes on the wire, where it was up to 4 or so.
 
 The first plan left report numbers alone and relied on the gateway's `ahead` check. That check passes once the restored
 account has had as many new reports as were lost, and the trader then misses them in silence. Jumping them reuses the
@@ -60,6 +90,32 @@ undone trades to the new opening balances, and `verify` found an account at 4 un
 tail that the restore passed over. And once changes were a stream, the old rule would have refused every survivor that
 lacked one deposit, leaving only a restore, which loses more. No other group acts on a change, so such a survivor goes on
 from the published tail. The skip is in the same entry as the new era, so that nothing is written under a used ID.
+
+## Coming up halted
+
+The manual said to repeat revocations and transfers "before you let traders in", but the venue opened with the first leader. A
+revoked key spent money that had been paid out.
+
+| Where the halt and the revocations go | Against |
+| --- | --- |
+| `up` sends them | On separate hosts the nodes start without it, and a trader can be quicker anyway |
+| A new field in the image's head | The head is part of the digest, which must equal an older release's |
+| Inferred from the jump in IDs | A node that replays an older release's restore would diverge |
+| The tool loads the state and applies them as commands | Their output, such as cancels for a closed session, would be lost |
+| **A record after order management's image** | Only a restore writes one, and older images simply end |
+
+The keys come from the changes stream and from order management's own folders, which are now asked even when the bus is gone.
+
+## Chains of recoveries
+
+Each procedure had a test, and the faults were where two met: a jump and then an emptied ledger, a removed account and then a
+second restore. `RecoveryChainTest` takes real processes through every procedure in an order drawn from a seed. After each it
+compares every ID with all that the bus ever showed, and every statement with a model. The simulator would be quicker, but runs
+neither the tools nor the ledgers, where the faults were.
+
+A ledger with an empty database takes everything before the bus's trim point for lost, the jump included. Calling every gap that
+ends at a generation's start harmless would hide real losses before it. So a gap is refiled only as far as a backup or another
+ledger knows that a restore made it.
 
 ## What the tests found
 

@@ -17,7 +17,8 @@ second one from an old laptop. The options were weighed by reasoning, and only t
 
 Every generation that published has fenced the bus, and every one that ran has founded a majority of each group. So the
 bus's fences are proof, and so are the folders of a majority of one group. Files, backups, ledgers and the record only
-raise the lower bound.
+raise the lower bound. So does a bus that may have lost its tail, and with it the newest fence: Kafka, and a built-in bus whose
+term shows a forced admission.
 
 A stated number can be wrong, so hosts check it again. Each records the plan that it gave a generation to, and that its
 nodes have started in it. The second mark also closed a hole that the manual had left to the operator: the same plan,
@@ -35,8 +36,8 @@ With the bus lost nothing can know of the earlier group, so refusing is not enou
 logs `StartGeneration` first, which moves its visible streams, its sequence and its report numbers to that generation's range.
 If the bus survives and holds a stream that the file lacks, the restore refuses, since readers would settle its old messages.
 
-- The starting position has the checksum 1, and a restore's jump has 0. An empty Kafka topic takes the first at once, while the
-  second still waits for `repair-bus`, which registers the lost consumers before anything is trimmed.
+- The starting position has the checksum 1, and `setup` or Kafka's publisher takes the bus there at once. Only the jump onto a new
+  built-in bus has 0. It waits for `repair-bus`, which registers the lost consumers before anything is trimmed.
 - A topic has no tail until it has a message. `verify` waited for one in vain, and `backup` and `restore` had the same assumption.
 - The bus refused to skip in the new stream, because it checked the name against the file that it had started with.
 - A ledger that outlives the restore has the earlier group's trades, which no opening names. They are told by their generation.

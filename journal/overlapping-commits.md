@@ -62,6 +62,9 @@ appeared, and so would have let one dead bus group stop the trades of all the ot
 simply reads the block that is about to go. Having the bus refuse an early trade needs no message, but works only where
 one bus group has both streams.
 
+The bus's word on what it has committed was first kept as a maximum, in order management and in the simulator's check alike. A bus
+that lost its tail was then refilled with trades whose results it lacked. The word now lapses with the link that brought it.
+
 **What it costs.** If the bus's leader dies after relaying a result, and that result's matching group then has no majority,
 the trade cannot be published, and nor can later ones in its stream. Before, that trade would not yet have existed.
 
