@@ -208,7 +208,7 @@ class RepairTest {
     }
 
     @Test
-    void aLostTopicIsRepairedAndARestoreGoesOnFromKafkasTail() throws IOException {
+    void aLostTopicIsRepairedAndARestoreJumpsInIt() throws IOException {
         try (var kafka = LocalKafka.on(Files.createDirectories(dir.resolve("kafka")), 1);
                 var test = new TestCluster(dir.resolve("cluster"))) {
             kafka.startAll(false, "auto.create.topics.enable=false\n");
