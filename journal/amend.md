@@ -49,7 +49,8 @@ the filled lots, so it can now be negative. A separate sum of costs would have a
 
 That total must fit in 64 bits, so an amend is refused if its price times its total does not. We first guarded only sells,
 believing that a buy's frozen funds proved it. They cover only the open lots: 10^10 lots filled at 100 ticks, and the last one moved to 10^10 ticks,
-overflowed it. Letting the total wrap would keep the cost exact, but every client would have had to change its formula.
+overflowed it. Letting the total wrap would keep the cost exact, but every client would have had to change its formula. A buy's funds are
+judged first: the other order changed the answer to an amend that was always refused, which the audit caught.
 
 ## Cancelling everything
 

@@ -72,20 +72,14 @@ final class AmendDesk {
         return state.limits.isTooFast(request.slot, timeMs) ? Outcome.RATE_LIMITED : Outcome.ACCEPTED;
     }
 
-    private boolean isBounded(long order, Incoming request, boolean onlyLowers) {
-        return OpenOrders.buys(order)
-                ? state.venue.hasRules3() && !onlyLowers
-                : request.price != amends.priceAfterAll(order);
-    }
-
     private Outcome addVersion(int order, Incoming request, boolean onlyLowers) {
         long record = orders.view(order);
         if (amends.countFor(record) >= Amends.MAX_FOR_ORDER) {
             return Outcome.RATE_LIMITED;
         }
-        // Reports state the fills' cost against the order's price, so its price times its total must fit. A buy's funds
-        // prove that only for the lots that are still open.
-        if (Collateral.times(request.price, request.quantity) < 0 && isBounded(record, request, onlyLowers)) {
+        // Reports state the fills' cost against the order's price, so its price times its total must fit.
+        boolean overflows = Collateral.times(request.price, request.quantity) < 0;
+        if (overflows && !OpenOrders.buys(record) && request.price != amends.priceAfterAll(record)) {
             return Outcome.INVALID_PRICE;
         }
         long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);
@@ -95,9 +89,13 @@ final class AmendDesk {
         long frozen = collateral.heldBy(record);
         int amend = amends.add(order, request);
         long needed = collateral.heldBy(record);
-        if (needed < 0 || !state.holdings.freeze(OpenOrders.holding(record), needed - frozen)) {
+        int holding = OpenOrders.holding(record);
+        // A buy's funds prove it only for the lots that are still open.
+        boolean losesAverage = overflows && OpenOrders.buys(record) && !onlyLowers && state.venue.hasRules3();
+        if (needed < 0 || losesAverage || !state.holdings.freeze(holding, needed - frozen)) {
             amends.remove(request.slot, record, amend);
-            return Outcome.INSUFFICIENT_FUNDS;
+            boolean funded = needed >= 0 && needed - frozen <= state.holdings.available(holding);
+            return funded ? Outcome.INVALID_PRICE : Outcome.INSUFFICIENT_FUNDS;
         }
         amends.setTotalAfterAll(order, request.quantity);
         state.holdings.raiseVersion();

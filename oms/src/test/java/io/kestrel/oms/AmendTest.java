@@ -122,7 +122,7 @@ class AmendTest {
     @Test
     void anAmendThatCannotBeCountedOrKeptIsRefused() {
         long order = maker.buy(1, 10, 10);
-        maker.amend(order, 1L << 31, 1L << 31);
+        maker.amend(order, 1L << 32, 1L << 32);
         Request immediate = maker.change(Action.AMEND, order, 10, 10);
         immediate.tif = TimeInForce.IOC;
         maker.send(immediate);

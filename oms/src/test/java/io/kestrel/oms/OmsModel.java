@@ -330,12 +330,12 @@ final class OmsModel {
         } else if (account.stopped) {
             return Outcome.ACCOUNT_STOPPED;
         }
-        if (target.filter(order -> order.request.buy ? rules >= 3 : order.lastVersion().price != request.price)
-                        .isPresent()
-                && BigInteger.valueOf(request.price)
-                                .multiply(BigInteger.valueOf(request.quantity))
-                                .bitLength()
-                        > 63) {
+        boolean overflows = product(request.quantity, request.price, 1).bitLength() > 63;
+        if (overflows
+                && target.filter(order -> order.request.buy
+                                ? rules >= 3 && canAmend(order, request)
+                                : order.lastVersion().price != request.price)
+                        .isPresent()) {
             return Outcome.INVALID_PRICE;
         }
         boolean funded = amends
