@@ -90,8 +90,12 @@ final class AmendDesk {
         int amend = amends.add(order, request);
         long needed = collateral.heldBy(record);
         int holding = OpenOrders.holding(record);
-        // A buy's funds prove it only for the lots that are still open.
-        boolean losesAverage = overflows && OpenOrders.buys(record) && !onlyLowers && state.venue.hasRules3();
+        // A buy's funds prove it only for the lots that are still open. One whose total has filled is only cancelled.
+        boolean losesAverage = overflows
+                && OpenOrders.buys(record)
+                && !onlyLowers
+                && request.quantity > orders.filled(record)
+                && state.venue.hasRules3();
         if (needed < 0 || losesAverage || !state.holdings.freeze(holding, needed - frozen)) {
             amends.remove(request.slot, record, amend);
             boolean funded = needed >= 0 && needed - frozen <= state.holdings.available(holding);

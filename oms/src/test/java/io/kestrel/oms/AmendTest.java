@@ -84,6 +84,17 @@ class AmendTest {
     }
 
     @Test
+    void aBuyWhoseNewTotalHasFilledIsCancelledAtAnyPrice() {
+        long order = maker.buy(1, 10, 10);
+        taker.sell(1, 10, 6);
+        exchange.drain();
+        long amend = maker.amend(order, Long.MAX_VALUE, 6);
+        exchange.drain();
+
+        assertThat(maker.reports(Kind.CANCELLED)).map(report -> report.cause).containsExactly(amend);
+    }
+
+    @Test
     void aBuyCannotGrowToATotalAtWhichItsAverageCouldBeLost() {
         long price = Long.MAX_VALUE / 10;
         taker.sell(1, 1, 9);

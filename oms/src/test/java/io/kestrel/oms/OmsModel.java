@@ -333,7 +333,7 @@ final class OmsModel {
         boolean overflows = product(request.quantity, request.price, 1).bitLength() > 63;
         if (overflows
                 && target.filter(order -> order.request.buy
-                                ? rules >= 3 && canAmend(order, request)
+                                ? rules >= 3 && request.quantity > order.filled && canAmend(order, request)
                                 : order.lastVersion().price != request.price)
                         .isPresent()) {
             return Outcome.INVALID_PRICE;
