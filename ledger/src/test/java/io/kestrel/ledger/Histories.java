@@ -15,9 +15,13 @@ public final class Histories {
     private Histories() {}
 
     public static Block changes(List<Change> changes) {
+        return changes(Position.START, changes);
+    }
+
+    public static Block changes(Position after, List<Change> changes) {
         var out = new Writer();
         changes.forEach(change -> Change.CODEC.write(change, out.beginMessage()).endMessage());
-        return Block.of(Position.START, changes.size(), out.view());
+        return Block.of(after, changes.size(), out.view());
     }
 
     public static Block trades(List<Trade> trades) {

@@ -99,10 +99,10 @@ final class Accounts {
             before.balances.forEachLong((holding, units) -> add(differences, holding, -units));
         }
         differences.forEachLong((holding, units) -> {
-            if (asset(Entry.asset(holding)).equals(old.asset(Entry.asset(holding)))) {
+            if (balances.get(holding) != 0 && asset(Entry.asset(holding)).equals(old.asset(Entry.asset(holding)))) {
                 correct(this, holding, units);
             } else {
-                // The asset's number may have come to mean something else.
+                // The asset's number may have come to mean something else, or the account to be another group's.
                 correct(old, holding, -old.balances.get(holding));
                 correct(this, holding, balances.get(holding));
             }

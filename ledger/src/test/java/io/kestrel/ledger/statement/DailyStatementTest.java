@@ -9,6 +9,7 @@ import io.kestrel.ledger.Piece;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
@@ -301,6 +302,43 @@ class DailyStatementTest {
         Books books = Books.read(source(), 2);
         assertThat(books.takeBalance(1, 2, USD)).isEqualTo(30);
         assertThat(books.takeBalance(2, 2, USD)).isZero();
+    }
+
+    @Test
+    void whatARestoreTookFromAnAccountComesBeforeItsEntriesInALowerGroup() {
+        open(1, NOON, Change.Cause.START, 0);
+        open(2, NOON, Change.Cause.START, 0);
+        change(2, NOON + 1, new Change.Transferred("first", 0, 1, 1, USD, 700));
+        RecordSource before = source();
+        changes.forEach(List::clear);
+        open(1, NOON + 2, Change.Cause.RESTORE, 0);
+        open(2, NOON + 2, Change.Cause.RESTORE, 0);
+        change(1, NOON + 3, new Change.Transferred("again", 0, 1, 1, USD, 100));
+        Position jump = Generations.founding(2);
+        RecordSource after = Histories.sourceOf(Map.of(
+                "changes-1", Histories.changes(jump, changes.get(0)),
+                "changes-2", Histories.changes(jump, changes.get(1))));
+        RecordSource record = (stream, afterId) -> {
+            Piece old = before.read(stream, afterId);
+            if (stream.startsWith("trades") || !(old instanceof Piece.End end)) {
+                return old;
+            }
+            return afterId >= jump.id()
+                    ? after.read(stream, afterId)
+                    : new Piece.Missing(new Gap(new Position(end.lastId(), 0), jump, Gap.Cause.RESTORE));
+        };
+        List<String> lines = new ArrayList<>();
+
+        new DailyStatement(MONDAY, ZoneOffset.UTC, Instant.ofEpochMilli(NOON + 4), line -> lines.add(show(line)))
+                .write(record, 2, 1);
+
+        assertThat(lines)
+                .containsExactly(
+                        "1 USD opening 0.00",
+                        "1 USD deposit first 7.00 7.00",
+                        "1 USD restore -7.00 0.00",
+                        "1 USD deposit again 1.00 1.00",
+                        "1 USD closing 1.00");
     }
 
     @Test
