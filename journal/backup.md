@@ -32,6 +32,9 @@ could replace it before it was read.
 | Abandon the running snapshot | An image must be read to its end before another starts |
 | **Put off automatic snapshots from before the cut until the files are open** | One more message. It lapses after 5 s and yields to a full log, so a dead tool harms nothing |
 
+With a snapshot due every 256 KiB of log, at 15,000 requests/s on a busy machine, nine backups took 11 attempts on 0.2.0 and 9
+afterwards (73c0618, one run each).
+
 **The record ran past the cut.** A ledger hands out 4,096 rows at a time, and each stream's file ended with a whole piece. So a
 backup could have a trade and lack the deposit that paid for it. Pieces are now cut when written, and again when read, for older
 backups.
