@@ -21,6 +21,11 @@ public final class Jvm {
             "-Dsun.misc.unsafe.memory.access=allow",
             // The counters are a mapped file, and writing to one stalls a collection while the disk is busy.
             "-XX:-UsePerfData",
+            // Otherwise Java 17 stops every thread once a second, to tidy up after its compilers.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:GuaranteedSafepointInterval=0",
+            // At the default of 21 MiB of classes, a whole marking cycle comes soon after trading has begun.
+            "-XX:MetaspaceSize=256m",
             "-XX:+ExitOnOutOfMemoryError",
             // Code that left out the branches never yet taken would be thrown away at a failover, when it is needed
             // most.
