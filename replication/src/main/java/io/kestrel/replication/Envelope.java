@@ -27,7 +27,12 @@ public final class Envelope<T> {
     }
 
     public DirectBuffer seal(T value) {
-        Writer out = new Writer();
+        return seal(value, new Writer());
+    }
+
+    /** Seals into memory that is used again. The result is valid until then. */
+    public DirectBuffer seal(T value, Writer out) {
+        out.clear();
         for (int i = 0; i < PREFIX_BYTES; i++) {
             out.u8(0);
         }
@@ -39,7 +44,11 @@ public final class Envelope<T> {
     }
 
     public void write(T value, Disk.File file, long position) throws IOException {
-        DirectBuffer sealed = seal(value);
+        write(value, new Writer(), file, position);
+    }
+
+    public void write(T value, Writer scratch, Disk.File file, long position) throws IOException {
+        DirectBuffer sealed = seal(value, scratch);
         file.write(position, ByteBuffer.wrap(sealed.byteArray(), sealed.wrapAdjustment(), sealed.capacity()));
     }
 
@@ -63,7 +72,11 @@ public final class Envelope<T> {
 
     /** Like {@link #open}, from at most {@code maxBytes} of a file. */
     public @Nullable T read(Disk.File file, long position, int maxBytes) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(maxBytes);
+        return read(file, position, ByteBuffer.allocate(maxBytes));
+    }
+
+    /** Reads into a cleared buffer, of which the record's buffers are views. */
+    public @Nullable T read(Disk.File file, long position, ByteBuffer bytes) throws IOException {
         file.read(position, bytes);
         return open(new UnsafeBuffer(bytes, 0, bytes.position()), 0);
     }

@@ -2,6 +2,7 @@ package io.kestrel.replication;
 
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Writer;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,6 +20,7 @@ final class Witness {
     private static final int SLOT_BYTES = Scratchpad.CAPACITY / 2;
 
     private final Scratchpad pad;
+    private final Writer scratch = new Writer();
     private long serial;
 
     Witness(Scratchpad pad) {
@@ -45,7 +47,7 @@ final class Witness {
             serial++;
             pad.write(
                     (int) (serial & 1) * SLOT_BYTES,
-                    ENVELOPE.seal(new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm)));
+                    ENVELOPE.seal(new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm), scratch));
         }
     }
 

@@ -266,15 +266,21 @@ public final class MessageBuffer {
     /** Reads a page back from disk. If it is damaged it becomes a hole, and {@code done} gets nothing. */
     void load(Page page, Consumer<Optional<Block>> done) {
         diskReads++;
-        check(page, done);
-    }
-
-    void check(Page page, Consumer<Optional<Block>> done) {
         files.read(page, block -> {
             if (block.isEmpty()) {
                 lose(page);
             }
             done.accept(block);
+        });
+    }
+
+    /** The same, only to find damage. */
+    void check(Page page, Runnable done) {
+        files.check(page, sound -> {
+            if (!sound) {
+                lose(page);
+            }
+            done.run();
         });
     }
 

@@ -94,7 +94,7 @@ public final class Repairer implements Link.Listener {
         scrubbedIds.put(scrubbed.name(), page != null && onDisk ? page.lastId : 0);
         if (page != null && onDisk) {
             scrubbing = true;
-            scrubbed.check(page, read -> scrubbing = false);
+            scrubbed.check(page, () -> scrubbing = false);
         }
     }
 

@@ -4,8 +4,10 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Envelope;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,12 @@ final class SegmentFiles {
 
     /** Apart from the writer, so that a refill never waits behind a snapshot's syncs. */
     private final Worker reader;
+
+    /** The writer's own. */
+    private final Writer sealed = new Writer();
+
+    /** The reader's own. */
+    private ByteBuffer checked = ByteBuffer.allocate(0);
 
     SegmentFiles(Platform platform, Disk dataFolder, String owner) throws IOException {
         this.disk = dataFolder.folder(FOLDER);
@@ -67,7 +75,7 @@ final class SegmentFiles {
                 () -> {
                     if (!page.dropped) {
                         try (Disk.File file = disk.create(page.file())) {
-                            ENVELOPE.write(new Contents(owner, page.stream, block), file, 0);
+                            ENVELOPE.write(new Contents(owner, page.stream, block), sealed, file, 0);
                         }
                     }
                 },
@@ -107,19 +115,31 @@ final class SegmentFiles {
 
     /** Gives nothing if the file is missing, damaged or not what its name says. */
     void read(Page page, Consumer<Optional<Block>> done) {
+        reader.call(() -> read(page, ByteBuffer.allocate(page.bytes + MAX_HEADER_BYTES)), done);
+    }
+
+    /** Tells {@code done} whether {@link #read} would give the page. */
+    void check(Page page, Consumer<Boolean> done) {
         reader.call(
                 () -> {
-                    try (Disk.File file = disk.open(page.file())) {
-                        return Optional.ofNullable(ENVELOPE.read(file, 0, page.bytes + MAX_HEADER_BYTES))
-                                .filter(found -> found.owner.equals(owner) && found.stream.equals(page.stream))
-                                .map(Contents::block)
-                                .filter(block -> block.after().id() == page.afterId
-                                        && block.last().id() == page.lastId);
-                    } catch (NoSuchFileException e) {
-                        return Optional.empty();
+                    if (checked.capacity() < page.bytes + MAX_HEADER_BYTES) {
+                        checked = ByteBuffer.allocate(page.bytes + 2 * MAX_HEADER_BYTES);
                     }
+                    return read(page, checked.clear()).isPresent();
                 },
                 done);
+    }
+
+    private Optional<Block> read(Page page, ByteBuffer into) throws IOException {
+        try (Disk.File file = disk.open(page.file())) {
+            return Optional.ofNullable(ENVELOPE.read(file, 0, into))
+                    .filter(found -> found.owner.equals(owner) && found.stream.equals(page.stream))
+                    .map(Contents::block)
+                    .filter(block ->
+                            block.after().id() == page.afterId && block.last().id() == page.lastId);
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        }
     }
 
     void freeBytes(Consumer<Long> done) {
