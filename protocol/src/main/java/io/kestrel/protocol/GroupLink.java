@@ -3,9 +3,10 @@ package io.kestrel.protocol;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,8 @@ public final class GroupLink {
     private final Key key;
     private final Listener listener;
     private final Writer out = new Writer();
-    private final Map<Member, Standby> standbys = new LinkedHashMap<>();
+    private final List<Standby> standbys = new ArrayList<>();
+    private final Set<Member> known = new HashSet<>();
     private @Nullable Members everyone;
     private @Nullable Link leader;
     private boolean standingIn;
@@ -90,7 +92,7 @@ public final class GroupLink {
         this.key = key;
         this.listener = listener;
         this.quickProbeNs = platform.nanoTime();
-        members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
+        adopt(members);
     }
 
     /** For a reader that chooses among the members itself. */
@@ -110,8 +112,8 @@ public final class GroupLink {
             quickProbeNs = nowNs;
             missedProbes = Math.min(missedProbes + 1, LOST_PROBES);
         }
-        for (Standby standby : standbys.values()) {
-            standby.poll(nowNs, quick);
+        for (int i = 0; i < standbys.size(); i++) {
+            standbys.get(i).poll(nowNs, quick);
         }
     }
 
@@ -136,7 +138,7 @@ public final class GroupLink {
 
     /** Why each member is not the leader, for an error message. */
     public String describe() {
-        return standbys.values().stream().map(Standby::describe).collect(Collectors.joining("; "));
+        return standbys.stream().map(Standby::describe).collect(Collectors.joining("; "));
     }
 
     /** Why most members refuse this key or this release, which no waiting will change; or else empty. */
@@ -145,14 +147,14 @@ public final class GroupLink {
             return "";
         }
         int refusing = 0;
-        for (Standby standby : standbys.values()) {
+        for (Standby standby : standbys) {
             refusing += standby.isRefused() ? 1 : 0;
         }
         return 2 * refusing > standbys.size() ? describe() : "";
     }
 
     public void close() {
-        standbys.values().forEach(standby -> standby.dialer.stop());
+        standbys.forEach(standby -> standby.dialer.stop());
         leader = null;
     }
 
@@ -178,7 +180,11 @@ public final class GroupLink {
     }
 
     private void adopt(List<Member> members) {
-        members.forEach(member -> standbys.computeIfAbsent(member, Standby::new));
+        for (Member member : members) {
+            if (known.add(member)) {
+                standbys.add(new Standby(member));
+            }
+        }
     }
 
     /** The link to the old leader is closed, or it could lead again and answer what was sent to it before. */

@@ -46,7 +46,8 @@ public final class Streams {
 
     /** The word before the first dash of a stream's or group's name. */
     public static String kind(String name) {
-        return name.split("-", -1)[0];
+        int dash = name.indexOf('-');
+        return dash < 0 ? name : name.substring(0, dash);
     }
 
     /** The first number in a stream's or group's name: for a stream, the group that produces it. */
@@ -56,6 +57,6 @@ public final class Streams {
 
     /** The last number in a name: for orders and receipts, the group that receives them. */
     public static int destination(String name) {
-        return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+        return Integer.parseInt(name, name.lastIndexOf('-') + 1, name.length(), 10);
     }
 }
