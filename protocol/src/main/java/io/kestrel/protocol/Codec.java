@@ -48,10 +48,16 @@ public final class Codec<T> {
 
     /** If the type has later fields, nothing but the value may be left in the reader. */
     public T read(Reader in) {
-        int[] starts = {in.position()};
+        int start = in.position();
         Object value = shape.decoder().read(new Reader[] {in}, 1);
+        return type.cast(shape.newest() > 1 && in.remaining() > 0 ? readLater(in, start) : value);
+    }
+
+    private Object readLater(Reader in, int start) {
+        int[] starts = {start};
+        Object value;
         // Only reading a section finds its end, and a record is made with all its fields at once.
-        while (starts.length < shape.newest() && in.remaining() > 0) {
+        do {
             Reader[] sections = new Reader[starts.length + 1];
             for (int at = 0; at < starts.length; at++) {
                 sections[at] = new Reader().wrap(in.buffer(), starts[at], in.position() - starts[at]);
@@ -60,8 +66,8 @@ public final class Codec<T> {
             starts = Arrays.copyOf(starts, sections.length);
             starts[starts.length - 1] = in.position();
             value = shape.decoder().read(sections, 1);
-        }
-        return type.cast(value);
+        } while (starts.length < shape.newest() && in.remaining() > 0);
+        return value;
     }
 
     /** Decodes the value at the start of a buffer. What follows is a later version's. */

@@ -7,7 +7,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads the fields of a message in order. Reading past its end is a {@link MalformedException}. */
 public final class Reader {
-    private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+    private static final DirectBuffer EMPTY = new UnsafeBuffer(new byte[0]);
+
+    private DirectBuffer buffer = EMPTY;
     private int position;
     private int limit;
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.MalformedException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -22,7 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Works out a type's {@link Shape} by reflection. */
 final class Shapes {
-    /** Reflection generates classes for each accessor that it uses often, so a type is looked at only once. */
+    /** Reflection generates classes for each constructor that it uses often, so a type is looked at only once. */
     private static final ClassValue<Shape> KNOWN = new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
@@ -53,11 +52,7 @@ final class Shapes {
                     Shapes::readBytes,
                     new UnsafeBuffer(new byte[0]));
         } else if (type == String.class) {
-            return plain(
-                    (value, out) ->
-                            writeBytes(new UnsafeBuffer(((String) value).getBytes(StandardCharsets.UTF_8)), out),
-                    Shapes::readString,
-                    "");
+            return plain((value, out) -> writeString((String) value, out), Shapes::readString, "");
         } else if (type.isEnum()) {
             List<?> values = List.of(type.getEnumConstants());
             Object[] byCode = values.toArray();
@@ -98,6 +93,19 @@ final class Shapes {
         return new UnsafeBuffer(in.buffer(), in.skip(length), length);
     }
 
+    private static void writeString(String text, Writer out) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) >= 0x80) {
+                writeBytes(new UnsafeBuffer(text.getBytes(StandardCharsets.UTF_8)), out);
+                return;
+            }
+        }
+        out.varint(text.length());
+        for (int i = 0; i < text.length(); i++) {
+            out.u8(text.charAt(i));
+        }
+    }
+
     private static String readString(Reader in) {
         int length = in.count();
         return in.buffer().getStringWithoutLengthUtf8(in.skip(length), length);
@@ -127,12 +135,27 @@ final class Shapes {
         return size;
     }
 
-    private record Field(Method accessor, Shape shape, int since) {
+    private record Field(java.lang.reflect.Field member, Shape shape, int since) {
         static Field of(RecordComponent component) {
             Since since = component.getAnnotation(Since.class);
-            Method accessor = component.getAccessor();
-            accessor.setAccessible(true);
-            return new Field(accessor, shapeOf(component.getGenericType()), since == null ? 1 : since.value());
+            var member = reflect(() -> component.getDeclaringRecord().getDeclaredField(component.getName()));
+            member.setAccessible(true);
+            return new Field(member, shapeOf(component.getGenericType()), since == null ? 1 : since.value());
+        }
+
+        /** Numbers are most of the fields, and are written without a box. */
+        void write(Object owner, int version, int section, Writer out) {
+            try {
+                if (version == section && member.getType() == long.class) {
+                    out.varint(member.getLong(owner));
+                } else if (version == section && member.getType() == int.class) {
+                    out.varint(Integer.toUnsignedLong(member.getInt(owner)));
+                } else {
+                    shape.encoder().write(member.get(owner), version, section, out);
+                }
+            } catch (IllegalAccessException e) {
+                throw new LinkageError(e.getMessage(), e);
+            }
         }
 
         int newest() {
@@ -151,8 +174,7 @@ final class Shapes {
                 (value, version, section, out) -> {
                     for (Field field : fields) {
                         if (section <= Math.max(version, field.newest())) {
-                            Object part = reflect(() -> field.accessor.invoke(value));
-                            field.shape.encoder().write(part, Math.max(version, field.since), section, out);
+                            field.write(value, Math.max(version, field.since), section, out);
                         }
                     }
                 },

@@ -3,9 +3,13 @@ package io.kestrel.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.MalformedException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Random;
 import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -64,6 +68,40 @@ class CodecTest {
 
         assertThat(Checksum.extend(Checksum.extend(0, new UnsafeBuffer(first)), new UnsafeBuffer(second)))
                 .isEqualTo((int) whole.getValue());
+    }
+
+    @Property(seed = "3", tries = 200)
+    void aChecksumIsTheSameOutsideTheHeap(
+            @ForAll @IntRange(max = 100) int offset, @ForAll @IntRange(max = 40_000) int length) {
+        byte[] bytes = new byte[50_000];
+        new Random(length).nextBytes(bytes);
+        CRC32C expected = new CRC32C();
+        expected.update(bytes, 7 + offset, length);
+        ByteBuffer outside = ByteBuffer.allocateDirect(bytes.length).put(bytes);
+
+        assertThat(Checksum.extend(0, new UnsafeBuffer(outside, 7, 45_000), offset, length))
+                .isEqualTo((int) expected.getValue());
+    }
+
+    @Test
+    void writingAMessageAndItsChecksumAllocatesNothing() {
+        DirectBuffer messages = new UnsafeBuffer(ByteBuffer.allocateDirect(1_000));
+        NodeMessage sent = new NodeMessage.Append(
+                "results-1",
+                70_000,
+                new Epoch("cluster", 1_000, 2_000),
+                Block.of(new Position(41_000, -5), 1_000, messages));
+        Writer out = NodeMessage.CODEC.write(sent, new Writer());
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        int rounds = 10_000;
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (int i = 0; i < rounds; i++) {
+            NodeMessage.CODEC.write(sent, out.clear());
+            Checksum.extend(i, messages);
+        }
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / rounds).isLessThan(16);
     }
 
     @Test
