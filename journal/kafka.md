@@ -103,8 +103,12 @@ topic is sound, and never passes a fault. Publishing goes on, because stopping m
 
 A broker syncs its log's start offset once a minute, and not the log. With `kestrel.keep.ms` at 0, a power cut left each broker
 with a start beyond its end, and it deleted everything. Keeping the last message was no help, as that is the likeliest to be lost.
-Now one that is older than the trim margin stays. Refilling an emptied topic unasked would repeat what stock consumers have read, so that
-is left to `repair-bus`.
+
+| Option | Outcome |
+| --- | --- |
+| Keep a message that is older than the trim margin | Built and withdrawn. We took such a message to be on disk. On a host that writes back after 10 minutes, a cut emptied the topic all the same |
+| Have an operator run `repair-bus` | Built and withdrawn. The stream waits for a person who has nothing to decide |
+| Go on from the sender's trim point | Chosen. Every named consumer has committed what is before it, and ordinary trimming could have left the same topic. Consumers that were further on see repeats, as after any lost tail |
 
 ## Speed
 

@@ -100,7 +100,7 @@ class KafkaClusterTest {
     }
 
     @Test
-    void noCommandCallsATopicWithARepeatCleanAndAnEmptiedOneIsRepaired(@TempDir Path folder) throws IOException {
+    void noCommandCallsATopicWithARepeatCleanAndAnEmptiedOneIsRefilled(@TempDir Path folder) throws IOException {
         try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
                 Cluster cluster = test.open();
                 var admin = kafka.admin()) {
@@ -126,14 +126,8 @@ class KafkaClusterTest {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-            cluster.config().nodes().forEach(node -> test.ok("start " + node.name()));
-            test.awaitStatus(
-                    "the emptied topic's alarm",
-                    status -> status.stream(RESULTS)
-                            .filter(stream -> stream.stuck().contains("run kestrel repair-bus"))
-                            .isPresent());
+            test.ok("up");
 
-            assertThat(test.ok("repair-bus")).contains(RESULTS + ": the emptied topic starts again at ID 1");
             test.ok("verify");
             assertThat(test.run("status").out()).doesNotContain("ALARM");
         }

@@ -65,7 +65,7 @@ public final class KafkaBus implements Bus {
         });
     }
 
-    /** Repairs a topic that has fallen behind its sender's trim point or been emptied, with the first messages that are still held. */
+    /** Repairs a topic that has fallen behind its sender's trim point, with the first messages that are still held. */
     public void resumeAt(String stream, Block first, Duration timeout) {
         retry(timeout, () -> {
             try {
@@ -79,15 +79,6 @@ public final class KafkaBus implements Bus {
                 throw new TimeoutException("the stream's publisher keeps fencing the repair", e);
             }
         });
-    }
-
-    /** Whether every message has been deleted. A publisher then cannot tell where to go on. */
-    public boolean isEmptied(String stream, Duration timeout) {
-        TopicPartition partition = brokers.settings().partition(stream);
-        return retry(
-                timeout,
-                () -> probe.startOffset(partition) > 0
-                        && probe.last(partition, probe.stableOffset(partition)).isEmpty());
     }
 
     /** Reads the whole topic as a stock consumer does. {@code timeout} is for each step of the way. */

@@ -27,7 +27,7 @@ public final class KafkaEndpoints implements BusAccess, AutoCloseable {
 
     @Override
     public Receiver receiver(String stream) {
-        return new KafkaReceiver(brokers, stream, trimMargin, loop, background);
+        return new KafkaReceiver(brokers, stream, loop, background);
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Receiver;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -35,11 +34,11 @@ final class KafkaReceiver implements Receiver {
     private @Nullable Publication latest;
     private long standByMs;
 
-    KafkaReceiver(Brokers brokers, String stream, Duration trimMargin, Executor loop, Background background) {
+    KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
         this.brokers = brokers;
         this.loop = loop;
         this.writer = new TopicWriter(brokers, stream);
-        this.keeper = new TopicKeeper(brokers, stream, trimMargin);
+        this.keeper = new TopicKeeper(brokers, stream);
         background.start("publish-" + stream, this::publishNext, () -> {});
         background.start("trim-" + stream, this::trim, keeper::close);
     }

@@ -114,8 +114,8 @@ final class Probe implements AutoCloseable {
     Tail tail(TopicPartition partition, long endOffset) {
         return last(partition, endOffset).orElseGet(() -> {
             if (startOffset(partition) > 0) {
-                throw new KestrelException("ALARM: every message of " + partition.topic()
-                        + " has been deleted, so its tail is unknown; run kestrel repair-bus");
+                throw new KestrelException(
+                        "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
             }
             return new Tail(Position.START, Optional.empty());
         });

@@ -30,6 +30,7 @@ final class Publication {
     private volatile boolean over;
     private volatile @Nullable Held held;
     private volatile long consumedId;
+    private volatile Position trimmed = Position.START;
 
     /** What Kafka holds, unless it has lost its tail. From {@code fencedOffset} on, this session wrote it. */
     record Held(Fence.Producer producer, long fencedOffset, Position tail, Probe.End end) {}
@@ -59,6 +60,11 @@ final class Publication {
         return requireNonNull(held);
     }
 
+    /** The sender's trim point, when its leadership was confirmed. */
+    Position trimmed() {
+        return trimmed;
+    }
+
     long consumedId() {
         return consumedId;
     }
@@ -80,7 +86,10 @@ final class Publication {
     /** Waits for a quorum round that starts after this call. False if the session ends first. */
     boolean confirmLeadership() throws InterruptedException {
         var confirmed = new CountDownLatch(1);
-        tell(() -> session.confirmLeadership(confirmed::countDown));
+        tell(() -> session.confirmLeadership(() -> {
+            trimmed = session.trimmed();
+            confirmed.countDown();
+        }));
         while (!over) {
             if (confirmed.await(WAKE_MS, TimeUnit.MILLISECONDS)) {
                 return true;

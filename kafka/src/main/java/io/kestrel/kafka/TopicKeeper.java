@@ -2,7 +2,6 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,21 +22,19 @@ final class TopicKeeper implements AutoCloseable {
     private final Probe probe;
     private final Consumers consumers;
     private final TopicWatch watch;
-    private final long keepMs;
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile List<String> notes = List.of();
     private volatile boolean tablesSound;
     private volatile boolean inspected;
     private long rounds;
 
-    TopicKeeper(Brokers brokers, String stream, Duration trimMargin) {
+    TopicKeeper(Brokers brokers, String stream) {
         this.brokers = brokers;
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
         this.probe = new Probe(brokers);
         this.consumers = new Consumers(brokers, probe);
         this.watch = new TopicWatch(brokers, stream, probe);
-        this.keepMs = Math.max(brokers.settings().keepMs(), trimMargin.toMillis());
     }
 
     /** Throws a {@link KestrelException} if the session must end. */
@@ -117,14 +114,12 @@ final class TopicKeeper implements AutoCloseable {
         }
     }
 
-    /**
-     * Keeps message {@code consumedId} itself, and one that is older than the trim margin. A broker syncs where its log
-     * starts but not the log, so a power cut would empty a topic whose messages were all recent.
-     */
+    /** Keeps message {@code consumedId} itself, and the last one that is old enough to go. So the tail always stays. */
     private void deleteBefore(long consumedId, Publication.Held held) {
         long startOffset = probe.startOffset(partition);
-        long youngOffset =
-                probe.offsetSince(partition, Math.max(0, held.producer().brokerTimeMs() - keepMs));
+        long youngOffset = probe.offsetSince(
+                partition,
+                Math.max(0, held.producer().brokerTimeMs() - brokers.settings().keepMs()));
         long oldId = probe.last(partition, Math.min(youngOffset, held.end().offset()))
                 .map(old -> old.position().id())
                 .orElse(0L);

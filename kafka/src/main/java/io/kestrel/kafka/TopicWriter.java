@@ -54,7 +54,12 @@ final class TopicWriter {
                 return;
             }
             Probe.End end = fence.seal(producer);
-            Probe.Tail tail = new Probe(brokers, log).tail(partition, end.offset());
+            var probe = new Probe(brokers, log);
+            // A broker syncs where its log starts but not the log, so a power cut can empty a topic that has been
+            // trimmed. It then starts again as if it had been trimmed as far as the sender.
+            Probe.Tail tail = probe.last(partition, end.offset())
+                    .orElseGet(() -> new Probe.Tail(
+                            probe.startOffset(partition) > 0 ? session.trimmed() : Position.START, Optional.empty()));
             latestSeen = tail.epoch();
             requireNotSuperseded(session.epoch());
             session.onFenced(producer, tail.position(), end);
@@ -65,8 +70,8 @@ final class TopicWriter {
     }
 
     /**
-     * Writes a block that starts beyond the topic's tail, or into an emptied topic, unless the topic has got that far. It
-     * takes the publisher's place to do so, so neither can write behind the other's back.
+     * Writes a block that starts beyond the topic's tail, unless the topic has got that far. It takes the publisher's
+     * place to do so, so neither can write behind the other's back.
      */
     void appendAfterGap(Block block) {
         try (LeaderLog log = connect()) {

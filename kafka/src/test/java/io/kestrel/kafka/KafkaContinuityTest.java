@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.BusCall;
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -92,47 +89,6 @@ class KafkaContinuityTest extends KafkaScenario {
             }
         }
         assertThat(ids).contains(0L).filteredOn(id -> id > 0).containsExactly(1L, 2L, 3L);
-    }
-
-    /** With sweeps five seconds apart, the first deletion comes when only the first hundred are older than the margin. */
-    @Test
-    void aMessageFromBeforeTheTrimMarginStaysHoweverLittleIsToBeKept() {
-        Duration margin = Duration.ofSeconds(8);
-        bus.call(new BusCall.Register(STREAM, "only"), TIMEOUT);
-        try (Leader leader = new Leader(settings, STREAM, HISTORY, 1, 1, margin).fence()) {
-            Instant first = Instant.now();
-            publish(leader, 100);
-            bus.call(new BusCall.Commit(STREAM, "only", 100), TIMEOUT);
-            await(() -> Instant.now().isAfter(first.plusSeconds(6)), () -> "a later time");
-            Instant second = Instant.now();
-            publish(leader, 200);
-            bus.call(new BusCall.Commit(STREAM, "only", 200), TIMEOUT);
-
-            await(() -> trimmedId() > 0, () -> "deletion");
-
-            Instant oldestKept = trimmedId() < 100 ? first : second;
-            assertThat(Duration.between(oldestKept, Instant.now())).isGreaterThan(margin);
-        }
-    }
-
-    @Test
-    void anEmptiedTopicGoesOnAfterARepair() {
-        publishAndStop(1, 100);
-        assertThat(bus.isEmptied(STREAM, TIMEOUT)).isFalse();
-        Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(-1)))
-                .all());
-        Leader next = leader(2);
-        await(() -> next.failures.toString().contains("run kestrel repair-bus"), next.failures::toString);
-        assertThat(bus.isEmptied(STREAM, TIMEOUT)).isTrue();
-
-        bus.resumeAt(STREAM, HISTORY.block(0, 1), TIMEOUT);
-
-        publish(next, 200);
-        assertTopicIsHistoryThrough(200);
-    }
-
-    private long trimmedId() {
-        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id();
     }
 
     private static void awaitAlarm(Leader leader, String start) {

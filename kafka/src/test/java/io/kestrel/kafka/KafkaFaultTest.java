@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Chain;
 import io.kestrel.client.StreamReader;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -157,19 +159,21 @@ class KafkaFaultTest extends KafkaScenario {
     }
 
     @Test
-    void anEmptiedTopicIsNotMistakenForANewOne() {
-        Leader leader = leader(1);
-        publish(leader, 100);
-        leader.close();
+    void anEmptiedTopicIsNotMistakenForANewOneAndGoesOnFromTheSendersTrimPoint() {
+        publishAndStop(1, 100);
+        StreamReader reader = bus.read(STREAM, Chain.after(HISTORY.at(90)));
+        readThrough(reader, 90, 100);
         Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(-1)))
                 .all());
+        assertThatThrownBy(() -> bus.generationOf(STREAM, TIMEOUT)).hasMessageContaining("has been deleted");
+        Leader next = node(1, 2);
+        next.trimmedId = 60;
 
-        Leader next = leader(2);
+        publish(next.fence(), 200);
 
-        await(
-                () -> next.failures.stream().anyMatch(cause -> cause.contains("has been deleted")),
-                next.failures::toString);
-        assertThat(next.fencedAt).isEmpty();
+        assertThat(next.fencedAt).startsWith(60L);
+        readThrough(reader, 100, 200);
+        assertThat(bus.audit(STREAM, TIMEOUT)).isEqualTo(new TopicAudit(Optional.empty(), Optional.of(HISTORY.at(60))));
     }
 
     @Test

@@ -32,6 +32,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
 
     volatile long publishedId;
     volatile long consumedId;
+    volatile long trimmedId;
 
     private final Receiver receiver;
     private final History history;
@@ -40,11 +41,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
     private long sentId = -1;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
-        this(settings, stream, history, generation, term, Duration.ZERO);
-    }
-
-    Leader(KafkaSettings settings, String stream, History history, long generation, long term, Duration trimMargin) {
-        this.endpoints = new KafkaEndpoints(settings, trimMargin, loop, event -> {});
+        this.endpoints = new KafkaEndpoints(settings, Duration.ZERO, loop, event -> {});
         this.receiver = endpoints.receiver(stream);
         this.history = history;
         this.epoch = new Epoch(settings.cluster(), generation, term);
@@ -104,6 +101,11 @@ final class Leader implements Receiver.Session, AutoCloseable {
         failures.add(cause);
         sentId = -1;
         receiver.fence(epoch, this);
+    }
+
+    @Override
+    public Position trimmed() {
+        return history.at(trimmedId);
     }
 
     @Override

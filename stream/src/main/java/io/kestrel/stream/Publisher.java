@@ -308,6 +308,11 @@ public final class Publisher {
         }
 
         @Override
+        public Position trimmed() {
+            return buffer.trimmed();
+        }
+
+        @Override
         public void confirmLeadership(Runnable confirmed) {
             proposer.confirm(() -> {
                 if (this.equals(attempt)) {

@@ -57,6 +57,11 @@ public interface Receiver {
         /** The session is over, and the fate of its unanswered appends is unknown. */
         void onFailure(String cause);
 
+        /** What the oldest message that the sender still holds follows. */
+        default Position trimmed() {
+            return Position.START;
+        }
+
         /** Runs {@code confirmed} once a quorum round that starts after this call proves that the epoch still leads. */
         void confirmLeadership(Runnable confirmed);
     }

@@ -99,9 +99,6 @@ public final class BusRepair {
             }
             report.accept(stream + ": the bus has skipped "
                     + Wiring.range(bus.tail().id(), own.trimmed().id()));
-        } else if (cluster.bus() instanceof KafkaBus kafka && kafka.isEmptied(stream, TIMEOUT)) {
-            skipOnKafka(kafka, sender, own);
-            report.accept(stream + ": the emptied topic starts again at ID 1");
         }
         if (!Await.until(TIMEOUT, () -> stuck(stream).isEmpty())) {
             throw new KestrelException("still stuck: " + stuck(stream));
