@@ -7,8 +7,9 @@ import io.kestrel.stream.AccountFeed;
 import io.kestrel.stream.Feed;
 import io.kestrel.stream.MessageBuffer;
 import io.kestrel.stream.ReportSorter;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class Feeds {
     private static final int MAX_A_LINK = 64;
 
+    /** @param number boxed once, for looking it up at every turn */
+    private record Served(Session session, Long number, Feed feed) {
+        boolean hasEnded() {
+            return !feed.equals(session.feeds.get(number));
+        }
+    }
+
     private final Parts parts;
     private final Set<Session> readers = new LinkedHashSet<>();
+    private final List<Served> served = new ArrayList<>();
 
     private @Nullable ReportSorter sorter;
     private long rewinds;
@@ -85,6 +94,7 @@ final class Feeds {
 
     private void add(Session session, long number, Feed feed) {
         session.feeds.put(number, feed);
+        served.add(new Served(session, number, feed));
         readers.add(session);
         // It may start with a segment from disk.
         session.share.onFed(parts.platform().nanoTime(), parts.config().tuning().streamSegmentBytes());
@@ -125,7 +135,9 @@ final class Feeds {
     }
 
     void forget(Session session) {
-        readers.remove(session);
+        if (readers.remove(session)) {
+            served.removeIf(each -> each.session.equals(session));
+        }
         session.accountFeeds.values().forEach(AccountFeed::close);
     }
 
@@ -144,16 +156,16 @@ final class Feeds {
             rewinds = parts.buffers().rewinds();
             readers.forEach(Session::close);
             readers.clear();
+            served.clear();
             sorter = null;
         }
         boolean more = sorter != null && sorter.poll(nowNs);
-        for (Session session : readers) {
-            for (Iterator<Feed> feeds = session.feeds.values().iterator(); feeds.hasNext(); ) {
-                Feed feed = feeds.next();
-                more |= session.scope() == Scope.NODE ? feed.poll() : pollInShare(session, feed, nowNs);
-                if (feed.isOver()) {
-                    feeds.remove();
-                }
+        served.removeIf(Served::hasEnded);
+        for (int i = 0; i < served.size(); i++) {
+            Served each = served.get(i);
+            more |= each.session.scope() == Scope.NODE ? each.feed.poll() : pollInShare(each.session, each.feed, nowNs);
+            if (each.feed.isOver()) {
+                each.session.feeds.remove(each.number);
             }
         }
         return more;

@@ -56,8 +56,8 @@ final class Route {
 
     boolean poll(long nowNs, boolean leading) {
         boolean more = false;
-        for (Publisher publisher : publishers) {
-            more |= publisher.poll(nowNs);
+        for (int i = 0; i < publishers.size(); i++) {
+            more |= publishers.get(i).poll(nowNs);
         }
         if (leading) {
             trimmer.poll(nowNs);

@@ -28,6 +28,7 @@ final class Routes {
     private BusAccess bus;
     private final NavigableMap<String, Route> routes = new TreeMap<>();
     private final List<Intake> intakes = new ArrayList<>();
+    private List<Route> polled = List.of();
     private @Nullable Epoch epoch;
 
     Routes(Parts parts, BuiltInBus groups, BusAccess bus) {
@@ -122,8 +123,8 @@ final class Routes {
 
     /** See {@link Intake#flush}. */
     void flushIntakes() {
-        for (Intake intake : intakes) {
-            intake.flush();
+        for (int i = 0; i < intakes.size(); i++) {
+            intakes.get(i).flush();
         }
     }
 
@@ -137,13 +138,14 @@ final class Routes {
                     routes.put(buffer.name(), route);
                 }
             }
+            polled = List.copyOf(routes.values());
         }
         boolean more = false;
-        for (Route route : routes.values()) {
-            more |= route.poll(nowNs, epoch != null);
+        for (int i = 0; i < polled.size(); i++) {
+            more |= polled.get(i).poll(nowNs, epoch != null);
         }
-        for (Intake intake : intakes) {
-            intake.poll(nowNs);
+        for (int i = 0; i < intakes.size(); i++) {
+            intakes.get(i).poll(nowNs);
         }
         return more;
     }

@@ -30,6 +30,7 @@ final class Peers {
 
     private List<Member> dialled = List.of();
     private List<Member> located = List.of();
+    private List<Peer> polled = List.of();
 
     Peers(Replica replica, Key key) {
         this.replica = replica;
@@ -57,8 +58,10 @@ final class Peers {
         if (!dialled.equals(replica.membership.current())) {
             redraw();
         }
-        for (Peer peer : peers.values()) {
-            peer.poll(nowNs);
+        // Comparing a list with an equal one, and not with itself, would make an iterator at every turn.
+        dialled = replica.membership.current();
+        for (int i = 0; i < polled.size(); i++) {
+            polled.get(i).poll(nowNs);
         }
     }
 
@@ -115,6 +118,7 @@ final class Peers {
                 peers.computeIfAbsent(member.name(), name -> new Peer(member));
             }
         }
+        polled = List.copyOf(peers.values());
     }
 
     private final class Peer implements Link.Listener {
