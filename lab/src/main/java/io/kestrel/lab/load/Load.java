@@ -124,6 +124,11 @@ public final class Load {
                     recorder.start();
                 }
                 load.connect(accounts.length);
+                if (!options.warmUp().isZero()) {
+                    // The load is timed, and moving the tape later would add tens of milliseconds to some trades'
+                    // waits.
+                    System.gc();
+                }
                 load.trade(tape);
                 if (share.of() > 1 && share.isFirst()) {
                     load.awaitOtherShares(office, requestsBefore + tape.rows(), tape.lengthUs());
