@@ -60,6 +60,12 @@ final class AccountShare {
         waste.spend(platform.nanoTime(), WASTE_NS);
     }
 
+    /** Whether a second's worth is left of its requests and of its waste. */
+    boolean isAmple() {
+        long secondAgoNs = platform.nanoTime() - SECOND_NS;
+        return !requests.isSpent(secondAgoNs) && !waste.isSpent(secondAgoNs);
+    }
+
     boolean isWasteful() {
         return waste.isSpent(platform.nanoTime());
     }

@@ -18,9 +18,9 @@ import java.util.function.LongSupplier;
  * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps it until it is applied. A new
  * leader gets what was kept at once, so traders need not notice a failover.
  *
- * <p>While the window is full, each trader's requests wait in a backlog of its own and the backlogs take turns. A
- * trader with a long backlog is not read, which leaves the rest of its requests in its own memory. Whoever comes next
- * waits behind all that is in the window, so one trader may fill only a thirty-second of it.
+ * <p>Whoever comes next waits behind all that is in the window, so a trader may put only one round into it for each round
+ * trip. The rest, and everything while the window is full, waits in a backlog of the trader's own, and the backlogs take
+ * turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
  */
 final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 64 << 10;
@@ -30,7 +30,20 @@ final class Submitter implements GroupLink.Listener {
     /** A trader's next round starts once all before its last round is confirmed, so it has at most two in the window. */
     private static final int ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 64;
 
+    /** Past a round trip of 16 ms a round grows with it, or the round trip would set a trader's rate. */
+    private static final long ROUND_TRIP_NS_PER_BYTE = 2_000;
+
+    private static final int MOST_ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 4;
+
+    /** A turn takes this part of a long backlog. With equal turns, the few busiest traders would bear all of an overload. */
+    private static final int TURNS_PER_BACKLOG = 8;
+
     private static final int PAUSE_BYTES = 4 << 10;
+
+    /** While the window is full, traders are read further, so that their backlogs show how far behind each is. */
+    private static final int CROWDED_PAUSE_BYTES = 512 << 10;
+
+    private static final int CROWDED_TOTAL_BYTES = 4 << 20;
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
     private static final int RESUMES_PER_CYCLE = 32;
     private static final int MAX_TOTAL_BYTES = 128 << 20;
@@ -40,6 +53,7 @@ final class Submitter implements GroupLink.Listener {
 
     private static final long GAP_NS_PER_GATEWAY = 100_000;
 
+    private final Platform platform;
     private final GroupLink link;
     private final long gapNs;
     private final int batchLimitBytes;
@@ -51,9 +65,11 @@ final class Submitter implements GroupLink.Listener {
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
     private int backlogBytes;
+    private boolean crowded;
     private long sentNs;
 
     Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes, int gateways) {
+        this.platform = platform;
         this.gapNs = gateways > UNSPACED_GATEWAYS ? gateways * GAP_NS_PER_GATEWAY : 0;
         this.sentNs = platform.nanoTime() - gapNs;
         this.link = new GroupLink(platform, members, key, this);
@@ -105,6 +121,7 @@ final class Submitter implements GroupLink.Listener {
         while (!turns.isEmpty() && hasRoom()) {
             turns.remove().takeTurn();
         }
+        crowded = !turns.isEmpty();
         if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
             sentNs = nowNs;
             send();
@@ -125,7 +142,7 @@ final class Submitter implements GroupLink.Listener {
             throw new IllegalStateException("order management rejects this gateway's batches: " + rejected.cause());
         }
         if (message instanceof NodeMessage.Submitted submitted) {
-            unconfirmed.confirm(submitted.bytes());
+            unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
         }
     }
 
@@ -140,7 +157,7 @@ final class Submitter implements GroupLink.Listener {
     }
 
     private void send() {
-        unconfirmed.add(batch.view());
+        unconfirmed.add(batch.view(), platform.nanoTime());
         link.send(new NodeMessage.Submit(batch.view()));
         batch.clear();
     }
@@ -153,6 +170,8 @@ final class Submitter implements GroupLink.Listener {
         private final LongSupplier answeredRequest;
         private final Backlog backlog = new Backlog();
         private int roundLeftBytes;
+        private int turnBytes;
+        private int turnTakenBytes;
 
         /** How much had ever been submitted, by all, when this round started. */
         private long roundStart;
@@ -189,7 +208,9 @@ final class Submitter implements GroupLink.Listener {
             if (!queued) {
                 queue();
             }
-            if (backlog.bytes() > PAUSE_BYTES) {
+            turnBytes = backlog.bytes() / TURNS_PER_BACKLOG;
+            boolean readsFurther = crowded && backlogBytes < CROWDED_TOTAL_BYTES && !port.hasCostlyRequests();
+            if (backlog.bytes() > (readsFurther ? CROWDED_PAUSE_BYTES : PAUSE_BYTES)) {
                 pause();
             }
             return true;
@@ -218,7 +239,8 @@ final class Submitter implements GroupLink.Listener {
             if (roundLeftBytes <= 0
                     && unconfirmed.everConfirmedBytes() >= roundStart
                     && share.hasRoomAfter(answeredRequest.getAsLong())) {
-                roundLeftBytes = ROUND_BYTES;
+                long grownBytes = Math.min(MOST_ROUND_BYTES, unconfirmed.roundTripNs() / ROUND_TRIP_NS_PER_BYTE);
+                roundLeftBytes = grownBytes > ROUND_BYTES && share.isAmple() ? (int) grownBytes : ROUND_BYTES;
                 roundStart = unconfirmed.everConfirmedBytes() + unconfirmed.bytes() + batch.length();
             }
             return roundLeftBytes > 0;
@@ -231,11 +253,18 @@ final class Submitter implements GroupLink.Listener {
             }
         }
 
+        /** A long turn goes piece by piece, as the window has room. */
         private void takeTurn() {
             int moved = backlog.moveTo(batch, TURN_BYTES);
             backlogBytes -= moved;
             roundLeftBytes -= moved;
+            turnTakenBytes += moved;
             sendIfFull();
+            if (turnTakenBytes < turnBytes && roundLeftBytes > 0 && backlog.bytes() > 0) {
+                turns.addFirst(this);
+                return;
+            }
+            turnTakenBytes = 0;
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();

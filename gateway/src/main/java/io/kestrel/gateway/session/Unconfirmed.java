@@ -12,6 +12,12 @@ final class Unconfirmed {
     private int confirmed;
     private long everConfirmed;
 
+    /** One batch at a time is timed: where it ends, or zero, and when it was sent. */
+    private long timedEnd;
+
+    private long timedNs;
+    private long roundTripNs;
+
     int bytes() {
         return items.length() - confirmed;
     }
@@ -20,16 +26,29 @@ final class Unconfirmed {
         return everConfirmed;
     }
 
-    void add(DirectBuffer batch) {
-        items.bytes(batch);
+    /** How long a recent batch took to be confirmed. */
+    long roundTripNs() {
+        return roundTripNs;
     }
 
-    void confirm(int count) {
+    void add(DirectBuffer batch, long nowNs) {
+        items.bytes(batch);
+        if (timedEnd == 0) {
+            timedEnd = everConfirmed + bytes();
+            timedNs = nowNs;
+        }
+    }
+
+    void confirm(int count, long nowNs) {
         if (count < 0 || count > bytes()) {
             throw new IllegalStateException(count + " bytes were confirmed, of " + bytes() + " that were submitted");
         }
         confirmed += count;
         everConfirmed += count;
+        if (timedEnd != 0 && everConfirmed >= timedEnd) {
+            timedEnd = 0;
+            roundTripNs = nowNs - timedNs;
+        }
         if (confirmed >= bytes()) {
             Writer rest = spare.clear().bytes(items.view(), confirmed, bytes());
             spare = items;
