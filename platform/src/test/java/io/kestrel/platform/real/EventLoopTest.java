@@ -8,7 +8,10 @@ import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Worker;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -90,6 +93,45 @@ class EventLoopTest {
         assertThat(net.failure.join()).isSameAs(bug);
         client.awaitClose();
         assertThat(client.heardNothing()).isTrue();
+    }
+
+    @Test
+    void aCrowdIsAnsweredAFewAtATimeAndEachCallersFramesTogether() {
+        Recorder server = net.listen();
+        List<Link> callers = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            net.connect(Loopback.NODE).awaitOpen();
+            callers.add(server.awaitOpen());
+        }
+        Set<Long> queuedBytes = new HashSet<>();
+        List<Long> waitingAtEachTurn = new ArrayList<>();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+
+        loop.execute(() -> {
+            for (int frames = 0; frames < 2; frames++) {
+                callers.forEach(link -> link.send(new UnsafeBuffer(new byte[6])));
+            }
+            loop.add(nowNs -> {
+                if (!done.isDone()) {
+                    callers.forEach(link -> queuedBytes.add(link.queuedBytes()));
+                    waitingAtEachTurn.add(callers.stream()
+                            .filter(link -> link.queuedBytes() > 0)
+                            .count());
+                    if (waitingAtEachTurn.contains(0L)) {
+                        done.complete(true);
+                    }
+                }
+                return false;
+            });
+        });
+        done.join();
+
+        assertThat(queuedBytes).containsExactlyInAnyOrder(20L, 0L);
+        assertThat(waitingAtEachTurn).startsWith(300L);
+        for (int turn = 1; turn < waitingAtEachTurn.size(); turn++) {
+            assertThat(waitingAtEachTurn.get(turn - 1) - waitingAtEachTurn.get(turn))
+                    .isBetween(1L, 20L);
+        }
     }
 
     @Test
