@@ -3,6 +3,7 @@ package io.kestrel.client;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Address;
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
@@ -94,6 +95,11 @@ final class ScriptedGroup implements Platform, Network {
 
     @Override
     public RandomGenerator random() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ComputeWorker computeWorker(String name) {
         throw new UnsupportedOperationException();
     }
 

@@ -46,7 +46,7 @@ final class Lead {
         if (changed) {
             parts.proposer().forget();
             parts.relays().values().forEach(Relay::forget);
-            sessions.forEach(duties.requests()::forget);
+            duties.requests().forgetAll(sessions);
             if (announced.leading()) {
                 duties.feeds().onLeadLost();
                 sessions.stream().filter(session -> session.submitting).forEach(session -> session.link.close());

@@ -62,7 +62,8 @@ public final class Node {
         Buffers buffers =
                 new Buffers(platform, disk, settings.groupStamp(), tuning.streamSegmentBytes(), tuning.ringBytes());
         Proposer proposer = new Proposer(platform, this::replica, tuning.ringBytes());
-        Host host = new Host(buffers, outboxes -> machineOf(settings.group(), outboxes), proposer);
+        Host host = new Host(
+                platform.computeWorker("apply"), buffers, outboxes -> machineOf(settings.group(), outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
         buffers.adoptFiles();
         parts = new Parts(platform, config, settings.group(), buffers, host, replica, proposer, new HashMap<>());
@@ -75,8 +76,8 @@ public final class Node {
         detour = new Detour(parts, routes);
         memory = new MemorySurvey(parts, key);
         rules = new RulesSurvey(parts, key);
-        Upkeep upkeep = new Upkeep(parts, valve, memory, disk);
-        port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::status);
+        Upkeep upkeep = new Upkeep(parts, requests, memory, disk);
+        port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::settledStatus);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, port);
         platform.add(this::run);
@@ -99,20 +100,26 @@ public final class Node {
         return this;
     }
 
+    public boolean isLeading() {
+        return replica.isLeading();
+    }
+
     /** See {@link Candidacy#retire}. */
     public boolean retire() {
         return replica.candidacy().retire();
     }
 
+    /** It waits for nothing, and so has no digest, and none of the machine's alarms, while commands are being applied. */
     public NodeStatus status() {
+        boolean atRest = replica.isMachineAtRest();
         NodeStatus status = replica.status(
                 Stream.of(routes.intakeTrouble(), pressures.diskTrouble())
                         .filter(trouble -> !trouble.isEmpty())
                         .collect(Collectors.joining("; ")),
-                parts.host().isPaused() ? NodeStatus.NO_DIGEST : parts.host().digest(),
+                atRest && !parts.host().isPaused() ? parts.host().digest() : NodeStatus.NO_DIGEST,
                 routes.outputs(),
                 parts.host().inputs());
-        List<String> own = parts.host().machine() instanceof OmsMachine oms ? oms.alarms() : List.of();
+        List<String> own = atRest && parts.host().machine() instanceof OmsMachine oms ? oms.alarms() : List.of();
         return status.withAlarms(
                 Stream.concat(own.stream(), routes.alarms().stream()).toList());
     }
@@ -129,6 +136,11 @@ public final class Node {
     /** The state machine, for reading on the loop. It is replaced when a snapshot is installed. */
     public Machine machine() {
         return parts.host().machine();
+    }
+
+    private NodeStatus settledStatus() {
+        replica.settleMachine();
+        return status();
     }
 
     private Replica replica() {
@@ -159,19 +171,34 @@ public final class Node {
         };
     }
 
+    /** Duties that read the machine wait until it is not lent out, so that the loop never waits for them. */
+    private void lookAtMachine(long nowNs) {
+        if (replica.isMachineAtRest()) {
+            memory.poll(nowNs);
+            rules.poll(nowNs);
+            if (port.lead.isHeld()) {
+                valve.poll(nowNs);
+            }
+        }
+    }
+
     private boolean run(long nowNs) {
         port.lead.notice();
         routes.flushIntakes();
-        boolean more = replica.receive(nowNs);
+        replica.receive(nowNs);
+        port.lead.notice();
+        requests.flush(nowNs);
+        replica.forward(nowNs);
+        lookAtMachine(nowNs);
+        boolean more = replica.apply(nowNs);
         port.lead.notice();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
-        memory.poll(nowNs);
-        rules.poll(nowNs);
+        lookAtMachine(nowNs);
         replica.candidacy().setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
-            valve.poll(nowNs);
+
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);

@@ -15,14 +15,14 @@ import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
-import io.kestrel.replication.Replica;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Relay;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,20 +30,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's handling of what clients want in the log: fences, blocks, calls and gateways' batches. */
 final class Requests {
-    private static final long MAX_UNANSWERED_BYTES = 128 << 20;
-
-    /** What a request costs to keep, apart from its body. */
-    private static final int OVERHEAD_BYTES = 256;
 
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     private final Parts parts;
     private final Pressures pressures;
-    private final Valve valve;
+
     private final Confirmations confirmations;
 
-    /** Gateways with waiting batches, which take turns. */
-    private final Deque<Session> waiting = new ArrayDeque<>();
+    private final Batches batches;
+
+    /** The streams from nodes that the machine has said it takes, so that no later block waits to ask it. */
+    private final Set<String> ownStreams = new HashSet<>();
 
     private Pressure pressure = Pressure.NONE;
     private long nextPressureNs;
@@ -51,8 +49,9 @@ final class Requests {
     Requests(Parts parts, Pressures pressures, Valve valve) {
         this.parts = parts;
         this.pressures = pressures;
-        this.valve = valve;
+
         this.confirmations = new Confirmations(parts.platform().nanoTime());
+        this.batches = new Batches(parts.proposer(), valve, confirmations);
         this.nextPressureNs = parts.platform().nanoTime();
     }
 
@@ -62,17 +61,27 @@ final class Requests {
             pressure = pressures.overall();
         }
         confirmations.poll(nowNs);
-        while (!waiting.isEmpty() && valve.isOpen()) {
-            Session session = waiting.removeFirst();
-            submit(session, session.batches.removeFirst());
-            if (!session.batches.isEmpty()) {
-                waiting.addLast(session);
-            }
-        }
+        batches.poll(nowNs, parts.replica().isMidRound(nowNs));
+    }
+
+    /** Proposes the batches that this turn has read, unless they had better wait for more. */
+    void flush(long nowNs) {
+        batches.poll(nowNs, parts.replica().isMidRound(nowNs));
+    }
+
+    /** Nothing that was asked of one leader is done or answered by the next. */
+    void forgetAll(Collection<Session> sessions) {
+        batches.clear();
+        sessions.forEach(this::forget);
+    }
+
+    /** See {@link Valve#hold}. */
+    void hold(int millis) {
+        batches.hold(millis);
     }
 
     void forget(Session session) {
-        waiting.remove(session);
+        batches.forget(session);
         confirmations.forget(session);
         session.forgetRequests();
     }
@@ -86,15 +95,8 @@ final class Requests {
             session.link.close();
             return;
         }
-        charge(session, batch);
-        if (waiting.isEmpty() && valve.isOpen()) {
-            submit(session, batch);
-        } else {
-            if (session.batches.isEmpty()) {
-                waiting.addLast(session);
-            }
-            session.batches.addLast(Writer.copyOf(batch));
-        }
+        session.charge(batch);
+        batches.add(session, batch);
     }
 
     void onFence(Session session, NodeMessage.Fence fence) {
@@ -111,7 +113,7 @@ final class Requests {
                             session.scope() == Scope.PUBLISH
                                     ? session.link.identity().subject()
                                     : ""),
-                    charge(session, NOTHING),
+                    session.charge(NOTHING),
                     applied -> {
                         relay.ifPresent(Relay::onFenceApplied);
                         answer(session, stream, attempt, applied.refusal());
@@ -132,7 +134,7 @@ final class Requests {
         if (block.count() == 0) {
             answer(session, stream, attempt, parts.host().inlet(stream).check(append.epoch()));
         } else {
-            int cost = charge(session, block.messages());
+            int cost = session.charge(block.messages());
             Optional<Relay> relay = relayOf(session, stream);
             relay.ifPresent(early -> early.onProposed(parts.host().inlet(stream), append.epoch(), block));
             // Receipts are timed by the last sequence that they confirm.
@@ -170,12 +172,12 @@ final class Requests {
             session.send(new NodeMessage.Rejected(number, refusal));
             return;
         }
-        int cost = charge(session, call.body());
+        int cost = session.charge(call.body());
         if (call.query()) {
             DirectBuffer body = Writer.copyOf(call.body());
             parts.proposer()
                     .confirm(() -> session.deferQuery(() -> {
-                        session.unansweredBytes -= cost;
+                        session.onAnswered(cost);
                         query(session, number, body);
                     }));
         } else {
@@ -197,7 +199,7 @@ final class Requests {
             propose(
                     session,
                     new LogCommand.Revoke(session.link.identity(), revoke.key()),
-                    charge(session, NOTHING),
+                    session.charge(NOTHING),
                     applied -> {
                         if (applied.refusal() == null) {
                             done.run();
@@ -211,13 +213,13 @@ final class Requests {
             propose(
                     session,
                     new LogCommand.StartReading(start.stream(), start.after()),
-                    charge(session, NOTHING),
+                    session.charge(NOTHING),
                     applied -> done.run());
         } else if (control instanceof NodeMessage.ChangeMembers) {
             propose(
                     session,
                     new LogCommand.Note(session.link.identity(), "changed the members"),
-                    charge(session, NOTHING),
+                    session.charge(NOTHING),
                     applied -> done.run());
         } else {
             done.run();
@@ -244,36 +246,11 @@ final class Requests {
         session.send(new NodeMessage.Reply(call, body));
     }
 
-    private void submit(Session session, DirectBuffer batch) {
-        int bytes = batch.capacity();
-        valve.onPassed(bytes);
-        propose(session, new LogCommand.Submit(batch), bytes + OVERHEAD_BYTES, applied -> {
-            confirmations.onSubmitted(session, bytes);
-            for (Applied.End end : applied.ends()) {
-                if (end.stream().startsWith("orders-")) {
-                    parts.proposer().time(end.stream(), end.lastId());
-                }
-            }
-        });
-    }
-
     private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
         parts.proposer().propose(command, applied -> {
-            session.unansweredBytes -= cost;
+            session.onAnswered(cost);
             done.accept(applied);
         });
-    }
-
-    private static int charge(Session session, DirectBuffer body) {
-        if (body.capacity() > Replica.MAX_BODY_BYTES) {
-            throw new MalformedException("a request is at most " + Replica.MAX_BODY_BYTES + " bytes");
-        }
-        int cost = body.capacity() + OVERHEAD_BYTES;
-        session.unansweredBytes += cost;
-        if (session.unansweredBytes > MAX_UNANSWERED_BYTES) {
-            throw new MalformedException("more than " + MAX_UNANSWERED_BYTES + " bytes are unanswered");
-        }
-        return cost;
     }
 
     /** Refuses what need not enter the log. Returns whether the request goes on. */
@@ -297,8 +274,14 @@ final class Requests {
     }
 
     private boolean isWanted(Session session, String stream, boolean guest) {
+        if (!guest && ownStreams.contains(stream)) {
+            return true;
+        }
         if (!parts.host().machine().receives(stream)) {
             return false;
+        }
+        if (!guest) {
+            ownStreams.add(stream);
         }
         String subject = session.link.identity().subject();
         return !guest || (pressure == Pressure.NONE && Guests.hasRoom(parts, stream, subject));

@@ -5,6 +5,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Writer;
+import io.kestrel.replication.Replica;
 import io.kestrel.stream.AccountFeed;
 import io.kestrel.stream.Feed;
 import java.util.ArrayDeque;
@@ -24,6 +25,10 @@ final class Session {
 
     private static final int WINDOW_FRAMES = 64;
     private static final int MAX_CAUSE_CHARS = 1_000;
+    private static final long MAX_UNANSWERED_BYTES = 128 << 20;
+
+    /** What a request costs to keep, apart from its body. */
+    private static final int OVERHEAD_BYTES = 256;
 
     // What work is taken to cost the loop.
     private static final long NS_PER_JOB = 5_000;
@@ -77,6 +82,22 @@ final class Session {
         link.send(NodeMessage.CODEC.write(message, out.clear(), link.version()).view());
         sentBytes += out.length();
         share.onSent(out.length());
+    }
+
+    /** Counts a request against what the link may have unanswered. Returns its size, for {@link #onAnswered}. */
+    int charge(DirectBuffer body) {
+        if (body.capacity() > Replica.MAX_BODY_BYTES) {
+            throw new MalformedException("a request is at most " + Replica.MAX_BODY_BYTES + " bytes");
+        }
+        unansweredBytes += body.capacity() + OVERHEAD_BYTES;
+        if (unansweredBytes > MAX_UNANSWERED_BYTES) {
+            throw new MalformedException("more than " + MAX_UNANSWERED_BYTES + " bytes are unanswered");
+        }
+        return body.capacity();
+    }
+
+    void onAnswered(int bodyBytes) {
+        unansweredBytes -= bodyBytes + OVERHEAD_BYTES;
     }
 
     /** Has a frame handled in the key's own time. */

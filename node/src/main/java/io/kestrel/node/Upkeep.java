@@ -22,7 +22,7 @@ final class Upkeep {
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     private final Parts parts;
-    private final Valve valve;
+    private final Requests requests;
     private final MemorySurvey memory;
     private final Disk disk;
     private final SnapshotDownloads downloads;
@@ -30,10 +30,10 @@ final class Upkeep {
     /** What a forced admission gives up, until this node has led. */
     private List<NodeStatus.Input> published = List.of();
 
-    Upkeep(Parts parts, Valve valve, MemorySurvey memory, Disk disk) {
+    Upkeep(Parts parts, Requests requests, MemorySurvey memory, Disk disk) {
         this.memory = memory;
         this.parts = parts;
-        this.valve = valve;
+        this.requests = requests;
         this.disk = disk;
         this.downloads = new SnapshotDownloads(parts.platform(), disk);
     }
@@ -100,7 +100,7 @@ final class Upkeep {
         if (millis < 0 || millis > NodeMessage.HoldInput.MAX_MILLIS) {
             return "input is held for at most " + NodeMessage.HoldInput.MAX_MILLIS + " ms";
         }
-        valve.hold(millis);
+        requests.hold(millis);
         parts.proposer()
                 .propose(
                         new LogCommand.Note(by, "held the input for " + millis + " ms"),
@@ -138,6 +138,7 @@ final class Upkeep {
                     parts.platform(),
                     disk,
                     parts.replica(),
+                    parts.host().worker(),
                     outboxes -> Node.machineOf(parts.group(), outboxes),
                     tails)));
             return "";

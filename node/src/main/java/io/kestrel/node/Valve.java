@@ -28,6 +28,8 @@ final class Valve {
     private long nextNs;
     private long nextTickNs;
     private long heldUntilNs;
+    private List<Integer> matchingGroups = List.of();
+    private boolean backlogged;
 
     /** The bytes of batches that may still pass. It runs down only while the group's disks are full. */
     private long roomBytes = Long.MAX_VALUE;
@@ -52,34 +54,40 @@ final class Valve {
         }
     }
 
-    /** One stalled matching group must not stop the others, so it alone closes nothing. */
     boolean isOpen() {
-        if (parts.platform().nanoTime() - heldUntilNs < 0
-                || roomBytes <= 0
-                || !parts.replica().hasRoom()
-                || parts.replica().isLogFull()
-                || !(parts.host().machine() instanceof OmsMachine oms)) {
-            return false;
-        }
-        List<Integer> groups = oms.matchingGroups();
-        for (int group : groups) {
-            if (oms.awaitingReceipt(group) < BACKLOG_ORDERS) {
-                return true;
-            }
-        }
-        return groups.isEmpty();
+        return !backlogged
+                && roomBytes > 0
+                && parts.platform().nanoTime() - heldUntilNs >= 0
+                && parts.replica().hasRoom()
+                && !parts.replica().isLogFull();
     }
 
+    /** One stalled matching group must not stop the others, so it alone closes nothing. */
+    private boolean isBacklogged(OmsMachine oms) {
+        for (int group : matchingGroups) {
+            if (oms.awaitingReceipt(group) < BACKLOG_ORDERS) {
+                return false;
+            }
+        }
+        return !matchingGroups.isEmpty();
+    }
+
+    /** Call it whenever the machine is at rest. */
     void poll(long nowNs) {
-        if (nowNs - nextNs < 0 || !parts.replica().hasRoom() || !(parts.host().machine() instanceof OmsMachine oms)) {
+        if (!(parts.host().machine() instanceof OmsMachine oms)) {
+            return;
+        }
+        backlogged = isBacklogged(oms);
+        if (nowNs - nextNs < 0 || !parts.replica().hasRoom()) {
             return;
         }
         nextNs = nowNs + EVERY_NS;
+        matchingGroups = oms.matchingGroups();
         roomBytes = parts.replica().candidacy().groupDiskPressure() == Pressure.FULL
                 ? Math.min(roomBytes, Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS))
                 : Long.MAX_VALUE;
         set(oms, 0, pressures.overall());
-        for (int group : oms.matchingGroups()) {
+        for (int group : matchingGroups) {
             set(oms, group, pressures.of(Streams.orders(Streams.source(parts.group()), group)));
         }
         if (oms.needsTicks() && nowNs - nextTickNs >= 0) {

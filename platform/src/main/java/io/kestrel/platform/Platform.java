@@ -21,6 +21,9 @@ public interface Platform {
     /** A new lane for blocking work, independent of the others. */
     Worker worker(String name);
 
+    /** A new thread that shares the loop's computing. */
+    ComputeWorker computeWorker(String name);
+
     /** Adds a duty cycle. Cycles run in the order in which they were added. */
     void add(DutyCycle cycle);
 

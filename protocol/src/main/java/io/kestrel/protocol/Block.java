@@ -18,15 +18,20 @@ public record Block(Position after, Position last, DirectBuffer messages) {
 
     /** Whether the messages are whole, as many as the IDs say, and match the checksum. */
     public boolean isIntact() {
+        return after.id() >= 0
+                && count() >= 0
+                && countIn(messages) == count()
+                && Checksum.extend(after.checksum(), messages) == last.checksum();
+    }
+
+    /** How many length-prefixed messages there are, or -1 if the last is cut short. */
+    public static long countIn(DirectBuffer messages) {
         int at = 0;
         long count = 0;
         for (; at < messages.capacity(); count++) {
             at += 1 + (messages.getByte(at) & 0xFF);
         }
-        return at == messages.capacity()
-                && after.id() >= 0
-                && count == count()
-                && Checksum.extend(after.checksum(), messages) == last.checksum();
+        return at == messages.capacity() ? count : -1;
     }
 
     /** A block that outlives the frame it came in. */

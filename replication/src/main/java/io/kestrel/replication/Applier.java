@@ -1,32 +1,52 @@
 package io.kestrel.replication;
 
-import java.io.IOException;
+import io.kestrel.platform.ComputeWorker;
+import io.kestrel.platform.Platform;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Applies committed entries, a bounded amount at a time. */
+/**
+ * Has committed entries applied, a {@link Stretch} at a time. The loop lends the machine to another thread for each, unless
+ * it would be done sooner by itself, and delivers the effects when it has the machine back.
+ */
 final class Applier {
-    /** About a millisecond of orders, which is how long a finished sync or a new entry may wait for the loop. */
-    private static final int BYTES_PER_CYCLE = 24 << 10;
+    /** About a millisecond of orders, after which a leader's output is worth sending. */
+    private static final int STRETCH_BYTES = 24 << 10;
 
-    /** For entries that cost far more than their size suggests. */
-    private static final long NS_PER_CYCLE = 2_000_000;
+    /** Nobody waits for the output of a node that is far behind, and each hand-off costs it time. */
+    private static final int CATCH_UP_BYTES = 256 << 10;
 
     private static final long FAR_BEHIND_NS = 250_000_000;
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     final ReplayCost cost = new ReplayCost();
 
-    private final Replica replica;
     private final StateMachine machine;
+    private final ComputeWorker worker;
     private final Log log;
+    private final Agreement agreement;
+    private final Consumer<PeerMessage> peers;
+    private final Stretch stretch;
     private long commitIndex;
     private long appliedIndex;
     private long timeMs;
     private boolean afterCommands;
 
-    Applier(Replica replica, StateMachine machine) {
-        this.replica = replica;
+    private boolean paused;
+    private boolean lent;
+
+    Applier(Platform platform, StateMachine machine, Log log, Agreement agreement, Consumer<PeerMessage> peers) {
         this.machine = machine;
-        this.log = replica.log;
-        skipTo(replica.snapshots.valid());
+        this.worker = machine.worker();
+        this.log = log;
+        this.agreement = agreement;
+        this.peers = peers;
+        this.stretch = new Stretch(platform, machine);
+    }
+
+    void startFrom(Snapshot snapshot) {
+        skipTo(snapshot);
         recallLastCheck();
     }
 
@@ -55,7 +75,7 @@ final class Applier {
 
     /** A paused entry counts as applied, but a query would see only part of it. */
     long finishedIndex() {
-        return machine.isPaused() ? appliedIndex - 1 : appliedIndex;
+        return paused ? appliedIndex - 1 : appliedIndex;
     }
 
     /** The time of the log's last entry. */
@@ -76,10 +96,9 @@ final class Applier {
         return cost.estimateNs(log.bytesAfter(index)) > FAR_BEHIND_NS;
     }
 
-    /** Whether it has much to apply that needs no leader. */
-    boolean isReplaying() {
-        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(commitIndex))
-                > replica.settings.electionTimeoutNs() / 2;
+    /** About how long the committed entries would take to apply. */
+    long committedBacklogNs() {
+        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(commitIndex));
     }
 
     void commit(long index) {
@@ -87,8 +106,7 @@ final class Applier {
     }
 
     /** Forgets what it has applied, and known to be committed, beyond its own snapshot. */
-    void rewind() throws IOException {
-        Snapshot snapshot = replica.snapshots.loadInto(machine);
+    void rewindTo(Snapshot snapshot) {
         commitIndex = 0;
         skipTo(snapshot);
     }
@@ -96,53 +114,76 @@ final class Applier {
     void skipTo(Snapshot snapshot) {
         appliedIndex = snapshot.index();
         timeMs = snapshot.timeMs();
+        paused = false;
         commit(snapshot.index());
-        replica.agreement.onStateReplaced(snapshot.confirmed(), machine.digest());
+        agreement.onStateReplaced(snapshot.confirmed(), machine.digest());
     }
 
-    /** Returns whether committed entries are left. */
+    /** Whether the machine holds just what has been delivered, and the loop can read it without waiting. */
+    boolean isAtRest() {
+        return !lent && worker.isIdle();
+    }
+
+    /** Delivers a stretch that the worker has finished. */
+    void collect() {
+        if (lent && worker.isIdle()) {
+            lent = false;
+            deliver();
+        }
+    }
+
+    /** Waits until the machine is at rest. */
+    void settle() {
+        worker.await();
+        collect();
+    }
+
+    /** Returns whether the loop has more to do at once. The worker wakes it by itself. */
     boolean run() {
-        if (replica.installer.isBusy() || !hasWork()) {
+        if (lent || !hasWork()) {
             return false;
         }
-        long startNs = replica.platform.nanoTime();
-        long spentNs;
-        int bytes = 0;
-        do {
-            if (machine.isPaused()) {
-                machine.resume();
-            } else {
-                bytes += applyNext();
+        if (!paused && log.entry(appliedIndex + 1).type() != Entry.COMMAND) {
+            if (!worker.isIdle()) {
+                return false;
             }
-            spentNs = replica.platform.nanoTime() - startNs;
-        } while (appliedIndex < commitIndex
-                && !machine.isPaused()
-                && bytes < BYTES_PER_CYCLE
-                && spentNs < NS_PER_CYCLE);
-        cost.record(spentNs, bytes);
-        machine.deliver();
+            check(log.entry(++appliedIndex));
+            return hasWork();
+        }
+        int mostBytes = isFarBehind() ? CATCH_UP_BYTES : STRETCH_BYTES;
+        DirectBuffer entries = appliedIndex < commitIndex
+                ? log.sliceAfter(appliedIndex, commitIndex, mostBytes).entries()
+                : NOTHING;
+        stretch.plan(appliedIndex, timeMs, entries);
+        lent = paused || !worker.isIdle() || cost.estimateNs(entries.capacity()) >= worker.handOffNs();
+        if (lent) {
+            worker.run(stretch, () -> {});
+            return false;
+        }
+        stretch.run();
+        deliver();
         return hasWork();
     }
 
     private boolean hasWork() {
-        return appliedIndex < commitIndex || machine.isPaused();
+        return appliedIndex < commitIndex || paused;
     }
 
-    /** Returns the entry's size. */
-    private int applyNext() {
-        Entry entry = log.entry(++appliedIndex);
-        int size = entry.size();
+    private void deliver() {
+        appliedIndex = stretch.lastIndex;
+        timeMs = stretch.lastTimeMs;
+        paused = machine.isPaused();
+        afterCommands = true;
+        cost.record(stretch.spentNs, stretch.bytes);
+        machine.deliver();
+    }
+
+    private void check(Entry entry) {
         timeMs = entry.timeMs();
-        if (entry.type() == Entry.COMMAND) {
-            afterCommands = true;
-            machine.apply(appliedIndex, timeMs, entry.payload());
-            return size;
-        }
-        replica.agreement.onLogged(Check.in(entry).confirmed());
+        agreement.onLogged(Check.in(entry).confirmed());
         long digest = machine.digest();
-        replica.agreement.onOwnDigest(appliedIndex, digest, afterCommands);
+        agreement.onOwnDigest(appliedIndex, digest, afterCommands);
         afterCommands = false;
-        replica.peers.broadcast(new PeerMessage.Digest(appliedIndex, digest));
-        return size;
+        peers.accept(new PeerMessage.Digest(appliedIndex, digest));
     }
 }

@@ -81,10 +81,15 @@ public final class Candidacy {
                 && replica.membership.placeOf(replica.name()) >= 0;
     }
 
+    /** Whether it has much to apply that needs no leader. */
+    boolean isReplaying() {
+        return replica.applier.committedBacklogNs() > replica.settings.electionTimeoutNs() / 2;
+    }
+
     /** A node replays first, so that once elected it serves at once. */
     boolean shouldStand(long nowNs) {
         standsIn &= nowNs - standsInUntilNs < 0;
-        return canStand(nowNs) && (standsIn || !replica.applier.isReplaying());
+        return canStand(nowNs) && (standsIn || !isReplaying());
     }
 
     /**
@@ -108,7 +113,10 @@ public final class Candidacy {
     PeerMessage.Fitness fitness() {
         Applier applier = replica.applier;
         return new PeerMessage.Fitness(
-                applier.appliedIndex(), applier.backlogNs(), replica.store.usualSyncNs(), ownDiskPressure());
+                applier.appliedIndex(),
+                applier.backlogNs(),
+                replica.store.worstRecentSyncNs(replica.platform.nanoTime()),
+                ownDiskPressure());
     }
 
     Pressure ownDiskPressure() {

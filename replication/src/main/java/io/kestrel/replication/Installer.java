@@ -52,8 +52,9 @@ final class Installer {
         rewinding = true;
         // A snapshot that is being renamed becomes the valid one first.
         file.append(ByteBuffer.allocate(0), () -> {
+            replica.applier.settle();
             try {
-                replica.applier.rewind();
+                replica.applier.rewindTo(replica.snapshots.reload());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -143,6 +144,7 @@ final class Installer {
         if (restored != null) {
             return;
         }
+        replica.applier.settle();
         Snapshot snapshot;
         try {
             snapshot = file.restore();

@@ -103,12 +103,12 @@ final class Log {
     /** Whole entries as they are stored. */
     record Slice(long lastIndex, int salt, DirectBuffer entries) {}
 
-    /** At least one entry after {@code index}, and more while they fit. */
-    Slice sliceAfter(long index, int maxBytes) {
+    /** At least one entry after {@code index}, and more through {@code lastIndex} while they fit. */
+    Slice sliceAfter(long index, long lastIndex, int maxBytes) {
         Segment segment = segmentOf(index + 1);
         int from = segment.endOf(index);
         long last = index + 1;
-        while (last < segment.lastIndex() && segment.endOf(last + 1) - from <= maxBytes) {
+        while (last < Math.min(lastIndex, segment.lastIndex()) && segment.endOf(last + 1) - from <= maxBytes) {
             last++;
         }
         return new Slice(

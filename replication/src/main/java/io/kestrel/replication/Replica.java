@@ -71,7 +71,8 @@ public final class Replica implements Leadership {
         agreement = new Agreement(membership);
         peers = new Peers(this, key);
         installer = new Installer(this);
-        applier = new Applier(this, machine);
+        applier = new Applier(platform, machine, log, agreement, peers::broadcast);
+        applier.startFrom(snapshots.valid());
         compactor = new Compactor(this);
         inbox = new Inbox(this);
         clock = new GroupClock(this);
@@ -84,11 +85,11 @@ public final class Replica implements Leadership {
         StoreLoader.format(settings, disk, pad);
     }
 
-    /** The first half of a cycle: passes on what has arrived, commits and applies. Returns whether work is left. */
-    public boolean receive(long nowNs) {
+    /** The first part of a cycle: passes on what has arrived, commits, and delivers what has been applied meanwhile. */
+    public void receive(long nowNs) {
         if (agreement.contradictedIndex() > 0) {
             stopDiverged();
-            return false;
+            return;
         }
         if (nowNs - lastCycleNs > 3 * settings.heartbeatNs()) {
             role.onStall(nowNs);
@@ -100,13 +101,34 @@ public final class Replica implements Leadership {
             leader.commit(nowNs);
             machine.onCommit(applier.commitIndex(), nowNs);
         }
+    }
+
+    public boolean isMidRound(long nowNs) {
+        return role instanceof Leader leader && leader.isMidRound(nowNs);
+    }
+
+    /** The disk and the peers then work on what has been proposed while this node applies. */
+    public void forward(long nowNs) {
         if (!stopping) {
-            // The disk and the peers then work on what has arrived while this node applies.
-            store.flush();
+            if (!isMidRound(nowNs)) {
+                store.flush();
+            }
             role.forward(nowNs);
             platform.network().flush();
+            applier.collect();
         }
-        boolean more = applier.run();
+    }
+
+    /** The second part: has what is committed applied. Returns whether work is left. */
+    public boolean apply(long nowNs) {
+        if (stopping) {
+            return false;
+        }
+        if (applier.isAtRest()) {
+            compactor.poll(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+            snapshots.poll(nowNs);
+        }
+        boolean more = !installer.isBusy() && applier.run();
         if (role instanceof Leader leader) {
             leader.seekEndorsement(nowNs);
             if (leader.isReady()) {
@@ -117,19 +139,31 @@ public final class Replica implements Leadership {
         return more;
     }
 
-    /** The second half of a cycle: replicates and syncs what was proposed. Returns whether work is left. */
+    /** The last part: replicates and syncs what was proposed. Returns whether work is left. */
     public boolean send(long nowNs) {
         if (stopping) {
             return false;
         }
+        boolean flushes = !isMidRound(nowNs);
         Role polled;
         do {
             polled = role;
             polled.poll(nowNs);
         } while (!polled.equals(role));
-        store.flush();
-        compactor.poll(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+        if (flushes) {
+            store.flush();
+        }
         return role instanceof Leader leader && leader.isSending();
+    }
+
+    /** Whether the machine holds just what has been delivered, and can be read without waiting. */
+    public boolean isMachineAtRest() {
+        return applier.isAtRest();
+    }
+
+    /** Waits for that, for as long as a few milliseconds. */
+    public void settleMachine() {
+        applier.settle();
     }
 
     /** Tells followers of a commit that no further entry will bring them. For a group whose followers have readers. */

@@ -1,11 +1,17 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.ComputeWorker;
 import java.io.IOException;
 import java.io.InputStream;
 import org.agrona.DirectBuffer;
 
-/** What a group replicates. All calls are on the loop. */
+/**
+ * What a group replicates. Commands are applied on the loop or on its {@link #worker}. Every other
+ * call is on the loop, and all but {@link #makeDurable} and {@link #onCommit} come only while that worker is idle.
+ */
 public interface StateMachine {
+    ComputeWorker worker();
+
     /**
      * Applies a committed command, whose bytes are valid only during the call.
      *

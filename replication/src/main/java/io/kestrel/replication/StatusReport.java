@@ -41,7 +41,7 @@ record StatusReport(Replica replica) {
             return "to be made a member";
         }
         if (leader.isEmpty()) {
-            return replica.applier.isReplaying() ? REPLAY : replica.waitingFor();
+            return replica.candidacy.isReplaying() ? REPLAY : replica.waitingFor();
         }
         if (!replica.store.isAdmitted()) {
             return "readmission by " + leader;

@@ -40,6 +40,7 @@ final class Store {
     private long syncingIndex;
     private long syncStartNs;
     private long usualSyncNs;
+    private long lastSyncNs;
 
     /** Used only by the worker. */
     private Disk.@Nullable LogFile openFile;
@@ -87,6 +88,11 @@ final class Store {
     /** A moving mean of finished syncs, in which one stall counts for little. */
     long usualSyncNs() {
         return usualSyncNs;
+    }
+
+    /** The mean takes several syncs to rise, and a disk that has just become slow must not pass for a quick one. */
+    long worstRecentSyncNs(long nowNs) {
+        return Math.max(usualSyncNs, Math.max(lastSyncNs, syncAgeNs(nowNs)));
     }
 
     void vote(long term, String votedFor) {
@@ -161,6 +167,7 @@ final class Store {
             syncing = false;
             long tookNs = platform.nanoTime() - syncStartNs;
             syncTimes.record(tookNs);
+            lastSyncNs = tookNs;
             usualSyncNs += (Math.min(tookNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
             syncedBallot = next;
             syncedIndex = syncingIndex;

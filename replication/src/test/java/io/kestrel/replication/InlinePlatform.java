@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
@@ -50,6 +51,11 @@ final class InlinePlatform implements Platform, Worker {
 
     @Override
     public Network network() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ComputeWorker computeWorker(String name) {
         throw new UnsupportedOperationException();
     }
 

@@ -259,7 +259,8 @@ class ReplayTest {
         } else {
             replaying.host().crash();
         }
-        replaying.host().setStepNs(SLOW_STEP_NS);
+        // It must still be replaying when the test ends, and one that has rebooted is given longer to rejoin first.
+        replaying.host().setStepNs(rebooted ? 2 * SLOW_STEP_NS : SLOW_STEP_NS);
         replaying.host().start();
         scenario.world.runFor((rebooted ? 3_000 : 1_000) * World.MILLIS);
         scenario.forgetHistory();

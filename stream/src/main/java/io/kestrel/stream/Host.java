@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.replication.Image;
@@ -29,6 +30,7 @@ public final class Host implements StateMachine {
         default void onCommit(long index, long nowNs) {}
     }
 
+    private final ComputeWorker worker;
     private final Buffers buffers;
     private final Function<Outboxes, Machine> factory;
     private final Observer observer;
@@ -38,7 +40,8 @@ public final class Host implements StateMachine {
     private Interpreter state;
     private long appliedIndex;
 
-    public Host(Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
+    public Host(ComputeWorker worker, Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
+        this.worker = worker;
         this.buffers = buffers;
         this.factory = factory;
         this.observer = observer;
@@ -46,13 +49,18 @@ public final class Host implements StateMachine {
         state.outputs.deliverTo(buffers);
     }
 
-    /** The machine is replaced when a snapshot is installed, so do not keep it. */
+    /**
+     * Waits until no command is being applied, so it is not for an order's path. The machine may be ahead of what has
+     * been delivered. Do not keep it: it is lent out again, and replaced when a snapshot is installed.
+     */
     public Machine machine() {
+        worker.await();
         return state.machine;
     }
 
     /** Whether this group has yet to take any input or write any output. */
     public boolean isBlank() {
+        worker.await();
         return state.isBlank();
     }
 
@@ -73,6 +81,11 @@ public final class Host implements StateMachine {
 
     public List<NodeStatus.Input> inputs() {
         return inlets.values().stream().map(Inlet::state).toList();
+    }
+
+    @Override
+    public ComputeWorker worker() {
+        return worker;
     }
 
     @Override

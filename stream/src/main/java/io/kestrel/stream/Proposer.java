@@ -71,6 +71,10 @@ public final class Proposer implements Host.Observer {
         }
     }
 
+    public boolean isCommitting() {
+        return !uncommitted.isEmpty();
+    }
+
     /** How many commands are proposed and not yet applied. */
     public int waiting() {
         return waiters.size();

@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
@@ -44,12 +45,14 @@ public final class Rehearsal {
             Platform platform,
             Disk disk,
             Replica replica,
+            ComputeWorker worker,
             Function<Outboxes, Machine> factory,
             List<NodeStatus.Input> tails)
             throws IOException {
         Rehearsal rehearsal =
                 new Rehearsal(new Buffers(new WithoutWorkers(platform), disk, "", PAGE_BYTES, RING_BYTES), tails);
-        Host host = new Host(rehearsal.buffers, factory, applied -> rehearsal.unreached.removeIf(rehearsal::compare));
+        Host host = new Host(
+                worker, rehearsal.buffers, factory, applied -> rehearsal.unreached.removeIf(rehearsal::compare));
         replica.replayInto(host);
         // The last entry may have paused, and written more since it was reported.
         rehearsal.unreached.removeIf(rehearsal::compare);
@@ -77,6 +80,11 @@ public final class Rehearsal {
         @Override
         public void run(Job job, Runnable done) {
             done.run();
+        }
+
+        @Override
+        public ComputeWorker computeWorker(String name) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

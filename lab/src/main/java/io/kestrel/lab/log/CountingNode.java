@@ -2,6 +2,7 @@ package io.kestrel.lab.log;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.node.Node;
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class CountingNode implements StateMachine, Link.Listener {
     static final int ORDER_BYTES = 48;
 
+    private final ComputeWorker worker;
     private final Replica replica;
     private final Writer out = new Writer();
     private @Nullable Link client;
@@ -32,15 +34,23 @@ public final class CountingNode implements StateMachine, Link.Listener {
 
     public CountingNode(Platform platform, ClusterConfig config, String name, Key key, Disk disk, Scratchpad witness)
             throws IOException {
+        worker = platform.computeWorker("apply");
         replica = new Replica(platform, Node.settings(config, name), key, disk, witness, this);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, this);
         platform.add(nowNs -> {
-            boolean more = replica.receive(nowNs);
+            replica.receive(nowNs);
+            replica.forward(nowNs);
+            boolean more = replica.apply(nowNs);
             if (announced != replica.isLeading()) {
                 announce();
             }
             return replica.send(nowNs) || more;
         });
+    }
+
+    @Override
+    public ComputeWorker worker() {
+        return worker;
     }
 
     @Override

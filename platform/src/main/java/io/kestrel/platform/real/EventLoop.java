@@ -1,5 +1,6 @@
 package io.kestrel.platform.real;
 
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private long readNs = System.nanoTime();
     private long unreadSinceNs = readNs;
     private volatile boolean failed;
+    private LongSupplier lingerNs = () -> 0;
 
     /** What the loops of one program share. Only a server has keys to check. */
     record Host(
@@ -168,6 +171,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         network.dialLoopbackFrom(source);
     }
 
+    /** Has the loop poll for so long after each turn before it sleeps. Called on the loop. */
+    public void linger(LongSupplier ns) {
+        lingerNs = ns;
+    }
+
     /** When a poll last left no socket unread. Called on the loop. */
     public long unreadSinceNs() {
         return unreadSinceNs;
@@ -215,6 +223,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     public Worker worker(String name) {
         Lane lane = new Lane(thread.getName() + "-" + name, this);
         lanes.add(lane);
+        return lane;
+    }
+
+    @Override
+    public ComputeWorker computeWorker(String name) {
+        ComputeLane lane = new ComputeLane(thread.getName() + "-" + name, this);
+        var unused = ended.thenRun(lane::finish);
         return lane;
     }
 
@@ -276,7 +291,19 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy) {
             pace.rest();
         }
-        boolean workLeft = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+        int events = 0;
+        if (!busy) {
+            for (long untilNs = polledNs + lingerNs.getAsLong(); events == 0 && nanoTime() - untilNs < 0; ) {
+                events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+                if (events == 0 && Pace.YIELDS.getAsLong() == 1) {
+                    Thread.yield();
+                }
+            }
+        }
+        if (events == 0) {
+            events = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
+        }
+        boolean workLeft = events >= readsPerTurn;
         // However long the rest of a turn takes, input that waits gets a third of the time.
         while (workLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
             workLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;

@@ -100,6 +100,8 @@ final class ReplicaWatch {
     /** A group that is rebuilt around one member may have lost its tail. */
     private void forgetCommitted(Replica survivor) {
         committedOnBus.remove(survivor.group());
+        long lastIndex = survivor.status().map(NodeStatus::lastIndex).orElse(Long.MAX_VALUE);
+        digests.keySet().removeIf(point -> point.group.equals(survivor.group()) && point.index > lastIndex);
     }
 
     private void requireResultsFirst(NodeMessage.Append append) {

@@ -1,6 +1,7 @@
 package io.kestrel.simulator.world;
 
 import io.kestrel.platform.Address;
+import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -75,6 +76,11 @@ final class SimProcess implements Platform, Network {
     @Override
     public Worker worker(String name) {
         return new SimWorker(world, this);
+    }
+
+    @Override
+    public ComputeWorker computeWorker(String name) {
+        return new SimComputeWorker(world, this);
     }
 
     @Override
@@ -164,6 +170,19 @@ final class SimProcess implements Platform, Network {
         } catch (IOException | RuntimeException | Host.Halt failure) {
             host.onEscape(failure, halting);
         }
+    }
+
+    /** Runs code on another thread than the loop, and returns how long it took. */
+    long runAside(Worker.Job code) {
+        long loopBusyUntilNs = busyUntilNs;
+        boolean loopInTurn = inTurn;
+        busyUntilNs = world.nowNs();
+        inTurn = true;
+        guard(code);
+        long tookNs = busyUntilNs - world.nowNs();
+        busyUntilNs = loopBusyUntilNs;
+        inTurn = loopInTurn;
+        return tookNs;
     }
 
     void die() {

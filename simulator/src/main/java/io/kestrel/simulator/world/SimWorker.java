@@ -56,7 +56,7 @@ final class SimWorker implements Worker {
         }
     }
 
-    private static <T> T resultOf(Callable<T> job) throws IOException {
+    static <T> T resultOf(Callable<T> job) throws IOException {
         try {
             return job.call();
         } catch (IOException | RuntimeException e) {

@@ -173,7 +173,10 @@ class BusSharesTest {
         world.addHost(
                         "bus-" + applied.size(),
                         (platform, disk, scratchpad) -> made.add(new Host(
-                                new Buffers(platform, disk, "bus", 1 << 10, 1 << 10), BusMachine::new, applied::add)))
+                                platform.computeWorker("apply"),
+                                new Buffers(platform, disk, "bus", 1 << 10, 1 << 10),
+                                BusMachine::new,
+                                applied::add)))
                 .start();
         world.runFor(World.MILLIS);
         return made.get(0);

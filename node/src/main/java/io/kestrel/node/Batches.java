@@ -1,0 +1,120 @@
+package io.kestrel.node;
+
+import io.kestrel.platform.Knobs;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Writer;
+import io.kestrel.stream.Applied;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Proposer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * Gateways' batches on their way into order management's log. All that a turn has read become one entry, because a leader
+ * pays for each entry in its log, its sends and its look-ahead, and a gateway's batch is often a dozen orders.
+ */
+final class Batches {
+    private static final int ENTRY_BYTES = 16 << 10;
+
+    /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
+    private static final LongSupplier GAP_US = Knobs.of("gap", 1000);
+
+    private static final LongSupplier MERGES = Knobs.of("merge", 1);
+
+    private record Part(Session gateway, int bytes) {}
+
+    private final Proposer proposer;
+    private final Valve valve;
+    private final Confirmations confirmations;
+    /** Gateways with batches that wait for the valve, which take turns. */
+    private final Deque<Session> waiting = new ArrayDeque<>();
+
+    private final Writer entry = new Writer();
+    private List<Part> parts = new ArrayList<>();
+    private long proposedNs;
+
+    Batches(Proposer proposer, Valve valve, Confirmations confirmations) {
+        this.proposer = proposer;
+        this.valve = valve;
+        this.confirmations = confirmations;
+    }
+
+    void add(Session gateway, DirectBuffer batch) {
+        if (waiting.isEmpty() && valve.isOpen()) {
+            pass(gateway, batch);
+        } else {
+            if (gateway.batches.isEmpty()) {
+                waiting.addLast(gateway);
+            }
+            gateway.batches.addLast(Writer.copyOf(batch));
+        }
+    }
+
+    void poll(long nowNs, boolean midRound) {
+        while (!waiting.isEmpty() && valve.isOpen()) {
+            Session gateway = waiting.removeFirst();
+            pass(gateway, gateway.batches.removeFirst());
+            if (!gateway.batches.isEmpty()) {
+                waiting.addLast(gateway);
+            }
+        }
+        if (!parts.isEmpty()
+                && !midRound
+                && (!proposer.isCommitting() || nowNs - proposedNs >= GAP_US.getAsLong() * 1000)) {
+            proposedNs = nowNs;
+            propose();
+        }
+    }
+
+    void forget(Session gateway) {
+        waiting.remove(gateway);
+    }
+
+    /** The lead has changed, and gateways send again whatever is unconfirmed. */
+    void clear() {
+        parts.clear();
+        entry.clear();
+    }
+
+    void hold(int millis) {
+        valve.hold(millis);
+        propose();
+    }
+
+    /** Proposes all that has passed the valve. */
+    private void propose() {
+        if (parts.isEmpty()) {
+            return;
+        }
+        List<Part> proposed = parts;
+        parts = new ArrayList<>();
+        proposer.propose(new LogCommand.Submit(entry.view()), applied -> onApplied(proposed, applied));
+        entry.clear();
+    }
+
+    private void pass(Session gateway, DirectBuffer batch) {
+        valve.onPassed(batch.capacity());
+        entry.bytes(batch);
+        parts.add(new Part(gateway, batch.capacity()));
+        // An item that is cut short would run on into the next gateway's batch.
+        if (entry.length() >= ENTRY_BYTES || MERGES.getAsLong() == 0 || Block.countIn(batch) < 0) {
+            propose();
+        }
+    }
+
+    private void onApplied(List<Part> proposed, Applied applied) {
+        for (Part part : proposed) {
+            part.gateway.onAnswered(part.bytes);
+            confirmations.onSubmitted(part.gateway, part.bytes);
+        }
+        for (Applied.End end : applied.ends()) {
+            if (end.stream().startsWith("orders-")) {
+                proposer.time(end.stream(), end.lastId());
+            }
+        }
+    }
+}
