@@ -7,7 +7,6 @@ import io.kestrel.monitoring.Endpoints;
 import io.kestrel.node.Node;
 import io.kestrel.operations.Host;
 import io.kestrel.operations.StateMemory;
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /** Runs a member of order management, matching or the bus. */
 final class ReplicaProcess {
@@ -33,15 +31,7 @@ final class ReplicaProcess {
             memory.watch(bytes -> start.loop().execute(() -> node.withStateBytes(bytes)));
             start.watch().onGrowth(start.loop(), node::onGrowth);
             start.probes().add(start.loop(), node::measure);
-            LongSupplier leaders = Knobs.of("spin", 1000);
-            LongSupplier followers = Knobs.of("fspin", 0);
-            start.loop()
-                    .execute(() -> start.loop().linger(() -> {
-                        if (Knobs.leading != node.isLeading()) {
-                            Knobs.leading = node.isLeading();
-                        }
-                        return 1000 * (node.isLeading() ? leaders : followers).getAsLong();
-                    }));
+            Lingering.start(start, node);
             rehearseFailover(start);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> retire(start.loop(), node), "retire"));
             start.serve(caller -> node.refuses(caller) ? Endpoints.REVOKED : "");

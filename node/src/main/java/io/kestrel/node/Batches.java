@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
 import io.kestrel.stream.Applied;
@@ -10,20 +9,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
 /**
- * Gateways' batches on their way into order management's log. All that a turn has read become one entry, because a leader
+ * Gateways' batches on their way into order management's log. All that have come since the last entry become one, because a leader
  * pays for each entry in its log, its sends and its look-ahead, and a gateway's batch is often a dozen orders.
  */
 final class Batches {
     private static final int ENTRY_BYTES = 16 << 10;
 
     /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
-    private static final LongSupplier GAP_US = Knobs.of("gap", 1000);
-
-    private static final LongSupplier MERGES = Knobs.of("merge", 1);
+    private static final long GROW_NS = 1_000_000;
 
     private record Part(Session gateway, int bytes) {}
 
@@ -54,7 +50,7 @@ final class Batches {
         }
     }
 
-    void poll(long nowNs, boolean midRound) {
+    void poll(long nowNs) {
         while (!waiting.isEmpty() && valve.isOpen()) {
             Session gateway = waiting.removeFirst();
             pass(gateway, gateway.batches.removeFirst());
@@ -62,9 +58,8 @@ final class Batches {
                 waiting.addLast(gateway);
             }
         }
-        if (!parts.isEmpty()
-                && !midRound
-                && (!proposer.isCommitting() || nowNs - proposedNs >= GAP_US.getAsLong() * 1000)) {
+        if (!parts.isEmpty() && (!proposer.isCommitting() || nowNs - proposedNs >= GROW_NS)) {
+
             proposedNs = nowNs;
             propose();
         }
@@ -101,7 +96,7 @@ final class Batches {
         entry.bytes(batch);
         parts.add(new Part(gateway, batch.capacity()));
         // An item that is cut short would run on into the next gateway's batch.
-        if (entry.length() >= ENTRY_BYTES || MERGES.getAsLong() == 0 || Block.countIn(batch) < 0) {
+        if (entry.length() >= ENTRY_BYTES || Block.countIn(batch) < 0) {
             propose();
         }
     }

@@ -27,6 +27,7 @@ import io.kestrel.stream.Repairer;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -100,8 +101,9 @@ public final class Node {
         return this;
     }
 
-    public boolean isLeading() {
-        return replica.isLeading();
+    /** How many bytes the log has ever taken, or nothing unless this node leads. Only differences mean anything. */
+    public OptionalLong leadersLogPosition() {
+        return replica.isLeading() ? OptionalLong.of(replica.logPosition()) : OptionalLong.empty();
     }
 
     /** See {@link Candidacy#retire}. */
@@ -198,7 +200,6 @@ public final class Node {
         lookAtMachine(nowNs);
         replica.candidacy().setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
-
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);

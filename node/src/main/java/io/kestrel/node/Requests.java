@@ -61,12 +61,12 @@ final class Requests {
             pressure = pressures.overall();
         }
         confirmations.poll(nowNs);
-        batches.poll(nowNs, parts.replica().isMidRound(nowNs));
+        batches.poll(nowNs);
     }
 
     /** Proposes the batches that this turn has read, unless they had better wait for more. */
     void flush(long nowNs) {
-        batches.poll(nowNs, parts.replica().isMidRound(nowNs));
+        batches.poll(nowNs);
     }
 
     /** Nothing that was asked of one leader is done or answered by the next. */

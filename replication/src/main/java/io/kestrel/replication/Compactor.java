@@ -1,11 +1,9 @@
 package io.kestrel.replication;
 
-import io.kestrel.platform.Knobs;
-
 /** Decides when to snapshot, so that a restart has little to replay, and when to let go of the log. */
 final class Compactor {
     /** Of applying. A random quarter, the wait for a turn and a cold process can bring a replay to twice this. */
-    private static final long SNAPSHOT_EVERY_NS = Knobs.of("every", 5000).getAsLong() * 1_000_000;
+    private static final long SNAPSHOT_EVERY_NS = 5_000_000_000L;
 
     /** A backup renews its hold far more often, and one that has died costs only this delay. */
     private static final long HOLD_NS = 5_000_000_000L;

@@ -1,6 +1,5 @@
 package io.kestrel.replication;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
@@ -10,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -19,9 +17,6 @@ import org.agrona.DirectBuffer;
 final class Leader implements Role {
     private record Confirmation(long round, long index, Runnable action) {}
 
-    private static final LongSupplier ROUND_US = Knobs.of("round", 0);
-    private long roundIndex;
-    private long roundNs;
     final Succession succession;
 
     private final Replica replica;
@@ -139,21 +134,9 @@ final class Leader implements Role {
         succession.poll(nowNs);
     }
 
-    /** Whether entries had better wait for the commit of those that the disks are working on. */
-    boolean isMidRound(long nowNs) {
-        return replica.applier.commitIndex() < roundIndex && nowNs - roundNs < ROUND_US.getAsLong() * 1000;
-    }
-
     @Override
     public void forward(long nowNs) {
         sending = false;
-        if (isMidRound(nowNs)) {
-            return;
-        }
-        if (roundIndex < log.lastIndex()) {
-            roundIndex = log.lastIndex();
-            roundNs = nowNs;
-        }
         for (Progress follower : followers.values()) {
             sending |= follower.sendEntries(round, nowNs);
         }

@@ -1,8 +1,6 @@
 package io.kestrel.replication;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Link;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +10,7 @@ final class Progress {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int UNSYNCED_BYTES = 16 << 20;
     /** Under load a spare follower gets entries this often, which also bounds the cost of another's stall. */
-    private static final LongSupplier SPARE_EVERY_US = Knobs.of("spare", 2000);
+    private static final long SPARE_EVERY_NS = 2_000_000;
     /** This many sends in a row are not yet load. */
     private static final int SPARE_BURST = 8;
 
@@ -149,8 +147,8 @@ final class Progress {
     }
 
     private void takeTurn(long nowNs) {
-        long everyNs = SPARE_EVERY_US.getAsLong() * 1000;
-        spareTurnNs = nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * everyNs)) + everyNs;
+        spareTurnNs =
+                nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * SPARE_EVERY_NS)) + SPARE_EVERY_NS;
     }
 
     private boolean needsSnapshot() {

@@ -85,7 +85,7 @@ public final class Replica implements Leadership {
         StoreLoader.format(settings, disk, pad);
     }
 
-    /** The first part of a cycle: passes on what has arrived, commits, and delivers what has been applied meanwhile. */
+    /** The first step of a cycle: takes stock of what has arrived, and commits. */
     public void receive(long nowNs) {
         if (agreement.contradictedIndex() > 0) {
             stopDiverged();
@@ -103,30 +103,29 @@ public final class Replica implements Leadership {
         }
     }
 
-    public boolean isMidRound(long nowNs) {
-        return role instanceof Leader leader && leader.isMidRound(nowNs);
+    /** How many bytes the log has ever taken. Only differences mean anything. */
+    public long logPosition() {
+        return log.position(log.lastIndex());
     }
 
-    /** The disk and the peers then work on what has been proposed while this node applies. */
+    /** The second: sets the disk and the peers to work on what is new, and delivers what has been applied meanwhile. */
     public void forward(long nowNs) {
         if (!stopping) {
-            if (!isMidRound(nowNs)) {
-                store.flush();
-            }
+            store.flush();
             role.forward(nowNs);
             platform.network().flush();
             applier.collect();
         }
     }
 
-    /** The second part: has what is committed applied. Returns whether work is left. */
+    /** The third: has what is committed applied. Returns whether work is left. */
     public boolean apply(long nowNs) {
         if (stopping) {
             return false;
         }
         if (applier.isAtRest()) {
             compactor.poll(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
-            snapshots.poll(nowNs);
+            snapshots.poll();
         }
         boolean more = !installer.isBusy() && applier.run();
         if (role instanceof Leader leader) {
@@ -139,20 +138,18 @@ public final class Replica implements Leadership {
         return more;
     }
 
-    /** The last part: replicates and syncs what was proposed. Returns whether work is left. */
+    /** The last: replicates and syncs what was proposed. Returns whether work is left. */
     public boolean send(long nowNs) {
         if (stopping) {
             return false;
         }
-        boolean flushes = !isMidRound(nowNs);
+
         Role polled;
         do {
             polled = role;
             polled.poll(nowNs);
         } while (!polled.equals(role));
-        if (flushes) {
-            store.flush();
-        }
+        store.flush();
         return role instanceof Leader leader && leader.isSending();
     }
 

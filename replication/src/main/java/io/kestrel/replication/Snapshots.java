@@ -1,7 +1,6 @@
 package io.kestrel.replication;
 
 import io.kestrel.platform.Disk;
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Member;
@@ -10,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +26,7 @@ final class Snapshots {
     private Snapshot valid = Snapshot.NONE;
     private boolean readingImage;
     private long restedNs;
-    private static final LongSupplier REST_US = Knobs.of("rest", 0);
-    private static final LongSupplier CHUNK_KIB = Knobs.of("chunk", 256);
     private @Nullable Runnable nextChunk;
-    private long writtenNs;
 
     /** Identifies the one job that may write the partial file. Replacing it cancels that job. */
     private @Nullable Object owner;
@@ -106,8 +101,7 @@ final class Snapshots {
                 partial,
                 () -> copy(image, framer, partial, () -> {
                     readingImage = false;
-                    restedNs =
-                            platform.nanoTime() + Knobs.of("between", 3).getAsLong() * (platform.nanoTime() - startNs);
+                    restedNs = platform.nanoTime() + 3 * (platform.nanoTime() - startNs);
                     framer.begin();
                     partial.append(
                             framer.end(0),
@@ -119,8 +113,8 @@ final class Snapshots {
     }
 
     /** Goes on copying. Call it only while the machine is at rest. */
-    void poll(long nowNs) {
-        if (nextChunk != null && nowNs - writtenNs >= REST_US.getAsLong() * 1000) {
+    void poll() {
+        if (nextChunk != null) {
             Runnable copy = nextChunk;
             nextChunk = null;
             copy.run();
@@ -128,10 +122,10 @@ final class Snapshots {
     }
 
     private void copy(Image image, SnapshotFile.Framer framer, Partial partial, Runnable done) {
-        writtenNs = platform.nanoTime();
+
         nextChunk = partial.ifCurrent(() -> {
             ByteBuffer room = framer.begin();
-            room.limit((int) Math.min(room.limit(), CHUNK_KIB.getAsLong() << 10));
+
             boolean more = image.writeTo(room);
             Runnable next = more ? () -> copy(image, framer, partial, done) : done;
             partial.append(room.position() == 0 ? ByteBuffer.allocate(0) : framer.end(room.position()), next);

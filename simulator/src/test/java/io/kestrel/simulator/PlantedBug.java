@@ -41,6 +41,8 @@ enum PlantedBug {
     TRANSFER_LEFT_OUT_OF_THE_CHANGES(
             "oms/ChangeWriter", "effects.forEach(", "effects.stream().skip(entry.number() % 32 == 0 ? 1 : 0).forEach("),
 
+    STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED("replication/Applier", "if (lent && worker.isIdle())", "if (lent)"),
+    SNAPSHOT_OF_A_MACHINE_THAT_IS_LENT_OUT("replication/Replica", "if (applier.isAtRest())", "if (true)"),
     // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.
     RECOVERING_NODE_COUNTS_TOWARDS_A_COMMIT(
             "replication/Leader",
@@ -52,6 +54,11 @@ enum PlantedBug {
             "replica.get().confirm(action);",
             "action.run();",
             () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
+    ELECTED_BEFORE_ITS_REPLAY(
+            "replication/Candidacy",
+            "(standsIn || !isReplaying())",
+            "true",
+            () -> new ReplayTest().whenAllMustReplayNobodyIsElectedUntilItCanServe(false)),
     DIVERGED_NODE_LEADS(
             "replication/Leader",
             "return endorsed && !replica.agreement.isDisputed()",

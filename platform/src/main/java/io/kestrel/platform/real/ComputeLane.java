@@ -1,23 +1,16 @@
 package io.kestrel.platform.real;
 
 import io.kestrel.platform.ComputeWorker;
-import io.kestrel.platform.Knobs;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** A {@link ComputeWorker} on a thread of its own. */
 final class ComputeLane implements ComputeWorker {
-    /** Waking this thread, and then the loop, takes about this long in a virtual machine. */
-    private static final LongSupplier HAND_OFF_US = Knobs.of("handoff", 300);
-
-    private static final LongSupplier FOLLOWERS_US = Knobs.of("fhandoff", 300);
-
-    /** While work is queued up, the next job follows within a wake-up of the loop. */
-    private static final LongSupplier LINGER_US = Knobs.of("linger", 0);
+    /** Waking this thread, and then the loop, takes about this long in a busy virtual machine. */
+    private static final long HAND_OFF_NS = 300_000;
 
     private final EventLoop loop;
     private final Thread thread;
@@ -53,6 +46,7 @@ final class ComputeLane implements ComputeWorker {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // The worker may be queued on this very core.
     public void await() {
         while (!isIdle()) {
             if (!thread.isAlive()) {
@@ -64,7 +58,7 @@ final class ComputeLane implements ComputeWorker {
 
     @Override
     public long handOffNs() {
-        return (Knobs.leading ? HAND_OFF_US : FOLLOWERS_US).getAsLong() * 1000;
+        return HAND_OFF_NS;
     }
 
     /** Lets the thread end, once its loop has. */
@@ -73,15 +67,12 @@ final class ComputeLane implements ComputeWorker {
     }
 
     private void work() {
-        for (long workedNs = System.nanoTime(); loop.isRunning(); ) {
+        while (loop.isRunning()) {
             Runnable job = jobs.poll();
             if (job != null) {
                 job.run();
-                workedNs = System.nanoTime();
-            } else if (System.nanoTime() - workedNs >= (Knobs.leading ? LINGER_US.getAsLong() : 0) * 1000) {
+            } else {
                 LockSupport.park();
-            } else if (Pace.YIELDS.getAsLong() == 1) {
-                Thread.yield();
             }
         }
     }

@@ -25,7 +25,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +36,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private static final long BLOCK = 0;
     private static final long DO_NOT_BLOCK = -1;
     private static final long TASK_SLICE_NS = 1_000_000;
+    private static final long LINGER_NS = 1_000_000;
     private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
 
     /** The duty cycles run again after this many sockets, however many more are ready. */
@@ -56,7 +56,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private long readNs = System.nanoTime();
     private long unreadSinceNs = readNs;
     private volatile boolean failed;
-    private LongSupplier lingerNs = () -> 0;
+    private boolean lingers;
 
     /** What the loops of one program share. Only a server has keys to check. */
     record Host(
@@ -171,9 +171,9 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         network.dialLoopbackFrom(source);
     }
 
-    /** Has the loop poll for so long after each turn before it sleeps. Called on the loop. */
-    public void linger(LongSupplier ns) {
-        lingerNs = ns;
+    /** Has the loop go on polling for a millisecond before it sleeps, which saves a wake-up at most events. Called on the loop. */
+    public void linger(boolean lingering) {
+        lingers = lingering;
     }
 
     /** When a poll last left no socket unread. Called on the loop. */
@@ -291,15 +291,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy) {
             pace.rest();
         }
-        int events = 0;
-        if (!busy) {
-            for (long untilNs = polledNs + lingerNs.getAsLong(); events == 0 && nanoTime() - untilNs < 0; ) {
-                events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
-                if (events == 0 && Pace.YIELDS.getAsLong() == 1) {
-                    Thread.yield();
-                }
-            }
-        }
+        int events = !busy && lingers ? pollUntil(polledNs + LINGER_NS) : 0;
         if (events == 0) {
             events = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
         }
@@ -328,6 +320,17 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         }
         pace.onWorked(nowNs, nanoTime());
         return workLeft;
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck")
+    private int pollUntil(long deadlineNs) {
+        int events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+        while (events == 0 && nanoTime() - deadlineNs < 0) {
+            // A thread that this loop has just woken, such as the log's, is often queued on this very core.
+            Thread.yield();
+            events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+        }
+        return events;
     }
 
     private void release() {

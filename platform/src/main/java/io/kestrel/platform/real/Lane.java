@@ -1,13 +1,11 @@
 package io.kestrel.platform.real;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Worker;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** A {@link Worker} on a thread of its own. */
 final class Lane implements Worker {
@@ -15,14 +13,10 @@ final class Lane implements Worker {
 
     private final EventLoop loop;
     private final ExecutorService thread;
-    private static final LongSupplier LINGER_US = Knobs.of("logspin", 0);
-    private final boolean lingers;
-    private volatile long started;
     private boolean failed;
 
     Lane(String name, EventLoop loop) {
         this.loop = loop;
-        lingers = name.endsWith("-log");
         thread = Executors.newSingleThreadExecutor(jobs -> {
             Thread created = new Thread(jobs, name);
             created.setDaemon(true);
@@ -32,7 +26,6 @@ final class Lane implements Worker {
 
     @Override
     public <T> void call(Callable<T> job, Consumer<T> done) {
-        long number = started + 1;
         thread.execute(() -> {
             // A later job may assume that the earlier ones worked, as a rename assumes the sync before it.
             if (failed) {
@@ -41,16 +34,11 @@ final class Lane implements Worker {
             try {
                 T result = job.call();
                 loop.execute(() -> done.accept(result));
-                if (lingers) {
-                    long untilNs = System.nanoTime() + LINGER_US.getAsLong() * 1000;
-                    while (started <= number && System.nanoTime() - untilNs < 0) {}
-                }
             } catch (Throwable failure) {
                 failed = true;
                 loop.execute(() -> loop.fail(failure));
             }
         });
-        started = number;
     }
 
     /** Waits for the queued jobs. It does not interrupt them, which would close the files that they use. */
