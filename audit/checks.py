@@ -107,6 +107,11 @@ class Checks:
         return matcher
 
     @cached_property
+    def routes(self):
+        return [self._route(stream, group) for stream in self.record.ledger_progress
+                for group in range(1, self.record.layout.groups + 1)]
+
+    @cached_property
     def all_reads(self):
         record = self.record
         return record.reads + [read for holder in record.checkpoints + record.trims for read in holder.reads]
@@ -163,11 +168,9 @@ class Checks:
     def output_resumes(self):
         """3  Output resumes within 5 s of an election"""
         record = self.record
-        routes = [self._route(stream, group) for stream in record.ledger_progress
-                  for group in range(1, record.layout.groups + 1)]
         waits = []
         for elected, node, term in record.elections:
-            resumed = max(posted[bisect_left(newest, elected)] for newest, posted in routes)
+            resumed = self._resumed(elected)
             if any(pause.start < resumed and elected < pause.end for pause in record.pauses
                    if resumed < NEVER or pause.start < elected + RESUME_S):
                 continue
@@ -179,6 +182,21 @@ class Checks:
         require(worst <= RESUME_S, f"a new trade reached the ledger {worst:.2f} s after {node} won term {term}")
         return (f"{len(waits)} recoveries ({len(record.elections)} elections), until a later order's trade is in the "
                 f"ledger: median {sorted(waits)[len(waits) // 2][0]:.2f} s, worst {worst:.2f} s")
+
+    def output_resumes_after_restart(self):
+        """3  Output resumes within 5 s of the election after every process has stopped"""
+        groups, evidence = {node.rsplit("-", 1)[0] for _, node, _ in self.record.elections}, []
+        for restart in self.record.restarts:
+            # From each group's first election, so that a leader which cannot serve and is replaced gains no time.
+            elected = max(min((at for at, node, _ in self.record.elections
+                               if at > restart.start and node.startswith(group + "-")), default=NEVER)
+                          for group in groups)
+            wait = self._resumed(elected) - elected
+            require(wait <= RESUME_S, f"after {restart.group}, a new trade reached the ledger {wait:.2f} s after "
+                                      "every group had elected a leader")
+            evidence.append(f"{restart.group} {wait:.2f} s, the election taking {elected - restart.start:.1f} s")
+        require(len(evidence) == 2, "not both kinds of restart were timed", *evidence)
+        return "; ".join(evidence)
 
     def cut_off_cannot_publish(self):
         """4  A node without a majority cannot publish"""
@@ -398,6 +416,10 @@ class Checks:
             require(len(report.average.replace(".", "")) <= 15 and error <= max(1, average / report.filled) / 10**14,
                     "AvgPx is not the average to 15 digits", report)
 
+    def _resumed(self, since):
+        """When the ledger had, by every route, a trade of an order that was made after `since`."""
+        return max(posted[bisect_left(newest, since)] for newest, posted in self.routes)
+
     def _route(self, stream, group):
         """For each of a matching group's trades in a stream: when the newest order so far was made, and its posting."""
         times, highest = zip(*self.record.ledger_progress[stream], (NEVER, NEVER))
@@ -439,6 +461,7 @@ class Checks:
             # One that would be refused is still accepted if its order has closed.
             if request.price * request.quantity >= 2**63:
                 buys = self.record.accounts[request.account].requests[request.target - 1].buy
+                # A buy gets invalid_price only if it has the funds, which no account here has.
                 return either if buys else either | {"invalid_price"}
             dear = request.price * request.quantity >= 2**50
             return either if dear or request.account in self.record.poor else {"accepted"}
@@ -461,7 +484,7 @@ class Checks:
 
 
 ALL = (Checks.majority_first, Checks.results_reach_the_bus, Checks.one_content_an_id, Checks.output_resumes,
-       Checks.cut_off_cannot_publish, Checks.whole_ranges, Checks.trim_follows_consumers, Checks.recovering_is_silent,
-       Checks.one_answer, Checks.same_answer_on_resend, Checks.reports_once, Checks.fix_reports_once,
-       Checks.logon_fences, Checks.trades_posted_once, Checks.funds_exact, Checks.nobody_overdraws,
-       Checks.verify_agrees)
+       Checks.output_resumes_after_restart, Checks.cut_off_cannot_publish, Checks.whole_ranges,
+       Checks.trim_follows_consumers, Checks.recovering_is_silent, Checks.one_answer, Checks.same_answer_on_resend,
+       Checks.reports_once, Checks.fix_reports_once, Checks.logon_fences, Checks.trades_posted_once,
+       Checks.funds_exact, Checks.nobody_overdraws, Checks.verify_agrees)

@@ -1,5 +1,6 @@
 """Checks that orders do what the trader said, and that one key or link harms nobody else. Each takes a `Checks`."""
 
+from bisect import bisect_right, insort
 from collections import Counter, defaultdict
 from statistics import median
 
@@ -83,6 +84,26 @@ def cancel_all_takes_everything(checks):
     return f"{sweeps:,} accepted, of which {several:,} took orders of several instruments"
 
 
+def cancel_all_is_final(checks):
+    """-  Once cancel_all is accepted no earlier order can fill, in any matching group"""
+    record, fills = checks.record, 0
+    require(len(record.held_sweeps) == 2 and not any(answers for _, answers in record.held_sweeps),
+            "cancel_all was answered while a group with one of its orders had no majority", *record.held_sweeps)
+    sweeps = defaultdict(list)
+    for _, request in checks.accepted:
+        if request.instrument == EVERY:
+            insort(sweeps[request.account], request.number)
+    for _, side, *_, buyer, seller in checks.matcher.fills.values():
+        taker, maker = (buyer, seller) if side == "buy" else (seller, buyer)
+        later = sweeps[maker.account][bisect_right(sweeps[maker.account], maker.number):]
+        if later:
+            fills += 1
+            answer = min((checks.answers[maker.account, number] for number in later[:8]), key=lambda report: report.at)
+            require(record.accounts[taker.account].created[taker.number - 1] < answer.at,
+                    f"order {maker.number} was filled by one that was made after cancel_all was accepted", answer)
+    return f"held back twice by a group that was away; {fills:,} fills all came before their order's cancel_all"
+
+
 def disconnects_cancel(checks):
     """-  Cancel-on-disconnect and mass cancels leave no order and nothing frozen"""
     record = checks.record
@@ -143,5 +164,5 @@ def unreachable_leader_gives_way(checks):
     return waits or "not tried without --cuts"
 
 
-ALL = (amend_keeps_its_total, amend_freezes_what_it_lacks, cancel_all_takes_everything, disconnects_cancel,
-       revocation_holds, greedy_key_gets_its_share, unreachable_leader_gives_way)
+ALL = (amend_keeps_its_total, amend_freezes_what_it_lacks, cancel_all_takes_everything, cancel_all_is_final,
+       disconnects_cancel, revocation_holds, greedy_key_gets_its_share, unreachable_leader_gives_way)

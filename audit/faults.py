@@ -4,7 +4,7 @@ import os
 import random
 import signal
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from cluster import PATIENCE_S, Stuck, in_parallel, wait_for
@@ -15,12 +15,14 @@ from venue import SWEPT
 # Several times what a node matches or settles in one turn.
 SWEPT_ORDERS = 20_000
 LONGEST_CUT_S = 15
+# Long enough for Kafka to drop a broker, also with its default settings.
+BROKER_FREEZE_S = 11
 
 
 class Faults:
-    def __init__(self, cluster, observers, traders, probes, record, seed):
+    def __init__(self, cluster, observers, traders, probes, days, record, seed):
         self.cluster, self.observers, self.traders, self.record = cluster, observers, traders, record
-        self.probes = probes
+        self.probes, self.days = probes, days
         self.random = random.Random(f"{seed}/faults")
         self.leaders = {}
 
@@ -37,6 +39,7 @@ class Faults:
             partial(self.stop_leaders, groups),
             *(partial(self.hide_leader, group, peers) for group in groups for peers in (False, True) if cuts),
             self.disconnect,
+            self.cancel_all_twice,
             self.flood,
             partial(self.old_disk, dealt[1]),
             partial(self.rollback, "matching-1"),
@@ -46,12 +49,14 @@ class Faults:
             partial(self.sweep, "oms"),
             self.lose_gateways,
             self.kill_ledgers,
+            partial(self.end_day_without, "ledger"),
+            self.kill_everything,
             partial(self.power_cut, dealt[0]),
         ]
         if "bus-1" in groups:
-            faults.append(self.kill_bus)
+            faults += [self.kill_bus, partial(self.end_day_without, "bus-1")]
         if brokers:
-            faults.append(partial(self.freeze_kafka, brokers))
+            faults += [partial(self.freeze_kafka, brokers), *(partial(self.freeze_broker, pid) for pid in brokers)]
         self.random.shuffle(faults)
         half = len(faults) * 3 // 5
         after_trim = [*faults[half:], *(partial(self.empty_disk, group) for group in groups), self.lose_ledgers]
@@ -195,6 +200,20 @@ class Faults:
         self._announce("leave orders behind in each way that should cancel them, also while nodes are killed")
         self.probes.disconnect(lambda: self._crash(self.leaders[self.probes.oms_group()]), self._crash)
 
+    def cancel_all_twice(self):
+        group = self.record.layout.names("matching")[-1]
+        self._announce(f"freeze the followers of {group}, and send cancel_all behind an earlier cancel")
+
+        @contextmanager
+        def without_a_majority():
+            followers = self._followers(group)
+            self.cluster.freeze(followers)
+            yield
+            self.cluster.thaw(followers)
+            self.await_health()
+
+        self.probes.cancel_all_twice(without_a_majority)
+
     def revoke(self):
         self._announce("revoke a trader's keys, and kill -9 the leader of its group at once")
         self.probes.revoke(lambda: self._crash(self.leaders[self.probes.oms_group()]))
@@ -210,6 +229,16 @@ class Faults:
         self.cluster.start(self.cluster.members("ledger"))
         self._await_trades()
         self.record.pauses.append(Window(start, time.time(), "ledger"))
+
+    def end_day_without(self, group):
+        self._announce(f"kill -9 all of {group}, deposit, let a day end, and ask for its statement")
+        start = time.time()
+        self.cluster.kill(self.cluster.members(group))
+        self.days.end(group)
+        self.cluster.start(self.cluster.members(group))
+        self.await_health()
+        self.record.pauses.append(Window(start, time.time(), group))
+        self.days.print_again(self.record.days[-1])
 
     def kill_bus(self):
         self._announce("kill -9 the whole bus for over 2 s, and amend an order meanwhile")
@@ -234,6 +263,27 @@ class Faults:
         self.record.pauses.append(Window(start, time.time(), "kafka"))
         self.cluster.start([self.leaders["matching-1"]])
 
+    def freeze_broker(self, pid):
+        """It wakes believing that it still leads its topics."""
+        self._announce(f"freeze one Kafka broker for {BROKER_FREEZE_S} s, and wake it as the leader of matching-1 dies")
+        start = time.time()
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            time.sleep(BROKER_FREEZE_S)
+            self.cluster.kill([self.leaders["matching-1"]])
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        self._await_trades()
+        self.record.pauses.append(Window(start, time.time(), "kafka"))
+        self.cluster.start([self.leaders["matching-1"]])
+
+    def kill_everything(self):
+        self._announce("kill -9 every process, and start them all")
+        self.cluster.kill(list(self.cluster.nodes))
+        start = time.time()
+        self.cluster.start(list(self.cluster.nodes))
+        self.record.restarts.append(Window(start, time.time(), "a crash of all"))
+
     def power_cut(self, group):
         self._announce(f"kill -9 every process and remove the witnesses; one disk of {group} is old, one node is late")
         old, late = self.random.sample(self.cluster.members(group), 2)
@@ -247,6 +297,7 @@ class Faults:
         self.cluster.start([name for name in self.cluster.nodes if name != late])
         self._watch_forgetful(start, group, [name for name in self.cluster.members(group) if name != late])
         self.cluster.start([late])
+        self.record.restarts.append(Window(start, time.time(), "a power cut"))
 
     def _watch_forgetful(self, start, group, names):
         """Gives nodes that must wait the chance to lead or answer."""

@@ -36,5 +36,14 @@ def output(group):
     return group.replace("matching", "results").replace("oms", "trades").replace("bus", "results")
 
 
+def founding(generation):
+    """A generation's IDs follow this one."""
+    return (generation - 1) << 48
+
+
+def generation_of(message_id):
+    return (message_id >> 48) + 1
+
+
 def matching_group(trade_row):
     return int(trade_row.split(",", 3)[2])

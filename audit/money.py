@@ -46,19 +46,31 @@ def exact_legs(checks):
 
 def statements_equal_balances(checks):
     """8  Each statement adds up, and closes at the cluster's balance"""
-    balances, transfers = Counter(), []
-    for account, asset, _, _, kind, reference, *_, moved, balance, units in csv.reader(checks.record.statements):
-        holding, change = (int(account), int(asset)), int(moved.replace(".", "") or 0)
-        balances[holding] += change
-        require(int(units) == balances[holding] and balance == amount(int(units), int(asset)),
-                "a statement does not add up", holding, kind, reference, units, balances[holding])
-        if kind in ("deposit", "withdrawal"):
-            transfers.append((reference, *holding, change))
-    require_same("the statements' transfers", sorted(transfers), applied_transfers(checks.record))
-    rows = ([int(field) for field in row.split(",")[:4]] for row in checks.record.checkpoints[-1].balances)
-    require_same("closing balances", sorted((+balances).items()),
-                 sorted(((account, asset), free + frozen) for account, asset, free, frozen in rows if free + frozen))
-    return f"{len(checks.record.statements):,} lines for {len(balances)} holdings"
+    record = checks.record
+    require_same("the statements' transfers", sorted(transfers_in(record.statements)), applied_transfers(record))
+    require_adds_up(record.statements, record.checkpoints[-1].balances)
+    return f"{len(record.statements):,} lines for {len(holdings(record.checkpoints[-1].balances))} holdings"
+
+
+def require_adds_up(statements, closing):
+    balances = Counter()
+    for account, asset, _, _, kind, reference, *_, moved, balance, units in csv.reader(statements):
+        holding = int(account), int(asset)
+        balances[holding] += int(moved.replace(".", "") or 0)
+        require(0 <= int(units) == balances[holding] and balance == amount(int(units), int(asset)),
+                "a statement does not add up, or is overdrawn", holding, kind, reference, units, balances[holding])
+    require_same("closing balances", sorted((+balances).items()), sorted(holdings(closing).items()))
+
+
+def holdings(balances):
+    """What `balances` printed, available and frozen together, by (account, asset)."""
+    rows = ([int(field) for field in row.split(",")[:4]] for row in balances)
+    return Counter({(account, asset): free + frozen for account, asset, free, frozen in rows if free + frozen})
+
+
+def transfers_in(statements):
+    return [(row[5], int(row[0]), int(row[1]), int(row[10].replace(".", ""))) for row in csv.reader(statements)
+            if row[4] in ("deposit", "withdrawal")]
 
 
 def applied_transfers(record):
@@ -85,9 +97,15 @@ def transfers_once(checks):
                           for row in rows])
     require_same("published transfers", sorted(published), applied_transfers(record))
     keys = {transfer.key for transfer in record.transfers}
+    paid = Counter(key for key, *_ in published)
+    require(max(paid.values()) == 1, "one ID was paid twice", paid.most_common(1))
+    own = {transfer[:4] for transfer in record.transfers}
+    require(record.rivals and not any(rival[:4] in own for rival in record.rivals),
+            "a repeat was taken for another transfer, or no ID was given to two")
     require(len(keys) < len(record.transfers), "no transfer was repeated")
     return (f"{len(published)} applied and {len(keys) - len(published)} refused; {len(record.transfers) - len(keys)} "
-            f"repeats, and {sum(transfer.attempts - 1 for transfer in record.transfers)} retries after a failure")
+            f"repeats, and {sum(transfer.attempts - 1 for transfer in record.transfers)} retries after a failure; "
+            f"{len(record.rivals)} refused because another account's had their ID")
 
 
 def one_disk_loses_nothing(checks):
@@ -137,6 +155,9 @@ def averages_exact(checks):
                     if checks.record.layout.group_of(report.body.instrument) == group]
             require_same(f"executions of account {account}", seen,
                          [body for body, _ in checks.matcher.executions[account, group]])
+        require(not any(body.kind == "amended" and body.buy and body.price * (body.open + body.filled) >= 2**63
+                        for body in (report.body for report in numbered(trading.reports, Execution))),
+                f"account {account} amended a buy to where its price times its total overflows")
         count += sum(report.body.kind == "amended" and report.body.filled > 0
                      for report in numbered(trading.reports, Execution))
     return f"{count:,} amends of orders that had traded"

@@ -4,6 +4,8 @@ from dataclasses import replace
 
 import conduct
 import money
+import restores
+import statements
 from checks import Breach, Checks, numbered
 from layout import CHANGES, RESULTS, TRADES, matching_group
 from record import Answer, Execution, Hold, Window
@@ -333,6 +335,81 @@ def bystander_waits_for_the_flood(record):
     return with_report(record, report, at=end), conduct.greedy_key_gets_its_share
 
 
+def leader_replays_after_its_election(record):
+    start = record.restarts[0].start
+    late = {stream: [(at + 5 * (at > start), highest) for at, highest in progress]
+            for stream, progress in record.ledger_progress.items()}
+    return replace(record, ledger_progress=late), Checks.output_resumes_after_restart
+
+
+def one_id_is_paid_in_each_group(record):
+    rival = next(rival for rival in record.rivals
+                 if any(transfer.key == rival.key and transfer.applied for transfer in record.transfers))
+    stream = f"changes-{record.layout.group_of(rival.account)}"
+    at, last = record.tails[stream][-1]
+    number, _, time_ms, after_trade = last.split(",")[:4]
+    row = (f"{int(number) + 1},{number},{time_ms},{after_trade},1,transferred,"
+           f"{rival.account},{rival.asset},{rival.units},{rival.key}")
+    ledgers = {place: rows for place, rows in record.ledgers.items() if place[1] != stream}
+    tails = {**record.tails, stream: [*record.tails[stream], (at, row)]}
+    return (replace(record, tails=tails, ledgers=ledgers, transfers=[*record.transfers, rival._replace(applied=True)]),
+            money.transfers_once)
+
+
+def cancel_all_passes_an_earlier_cancel(record):
+    return (replace(record, held_sweeps=[("cancel_all", ["accepted"]), *record.held_sweeps[1:]]),
+            conduct.cancel_all_is_final)
+
+
+def order_fills_after_cancel_all(record):
+    trading = record.accounts[1]
+    early = [report._replace(at=report.at - 10) for report in trading.reports]
+    return with_account(record, reports=early), conduct.cancel_all_is_final
+
+
+def trade_is_listed_before_its_deposit(record):
+    lines = list(record.statements)
+    place = next(place for place, line in enumerate(lines) if ",deposit," in line
+                 and lines[place + 1].split(",")[4] in ("buy", "sell"))
+    lines[place:place + 2] = lines[place + 1], lines[place]
+    return replace(record, statements=lines), statements.in_applied_order
+
+
+def day_closes_without_a_deposit(record):
+    day = record.days[0]
+    short = 0, [line for line in day.printed[-1][1] if day.deposit.key not in line], ""
+    return with_first(record, "days", printed=[short] * 3), statements.finished_days_are_whole
+
+
+def finished_day_changes(record):
+    printed = record.days[0].printed
+    return (with_first(record, "days", printed=[(0, without(printed[-1][1], 1), ""), *printed[1:]]),
+            statements.finished_days_are_whole)
+
+
+def with_restore(record, **fields):
+    return replace(record, restore=record.restore._replace(**fields))
+
+
+def restore_comes_up_open(record):
+    return with_restore(record, outcomes=["accepted", *record.restore.outcomes[1:]]), restores.comes_up_safe
+
+
+def restore_revives_a_key(record):
+    return (with_restore(record, revoked=[*record.restore.revoked, ("restored", "port", "logged on")]),
+            restores.comes_up_safe)
+
+
+def restore_uses_an_id_again(record):
+    fresh = {**record.restore.fresh, RESULTS: record.restore.lost[RESULTS]}
+    return with_restore(record, fresh=fresh), restores.ids_are_new
+
+
+def restore_drops_a_ledgers_row(record):
+    after = {**record.restore.after, ("ledger-2", TRADES): without(record.restore.after["ledger-2", TRADES], 9)}
+    return with_restore(record, after=after), restores.record_goes_on
+
+
 ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_node_has_other_content, output_is_late,
        cut_off_leader_publishes, read_is_partial, rolled_back_node_is_elected, request_is_answered_twice,
        resend_gets_another_sequence, report_is_lost, trade_is_posted_twice, funds_stay_frozen,
@@ -345,7 +422,10 @@ ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_
        amend_forgets_the_fills, fix_fills_past_order_qty, amend_freezes_only_its_new_terms, cancel_all_leaves_an_order,
        disconnect_leaves_an_order, disconnects_cancel_is_not_published, revoked_key_logs_on,
        greedy_key_takes_the_whole_table, bystander_waits_for_the_flood, amend_changes_the_average,
-       cut_stops_the_output)
+       cut_stops_the_output, leader_replays_after_its_election, one_id_is_paid_in_each_group,
+       cancel_all_passes_an_earlier_cancel, order_fills_after_cancel_all, trade_is_listed_before_its_deposit,
+       day_closes_without_a_deposit, finished_day_changes, restore_comes_up_open, restore_revives_a_key,
+       restore_uses_an_id_again, restore_drops_a_ledgers_row)
 
 
 def missed(clean, breached):

@@ -55,31 +55,45 @@ class Probes:
                 session.call(fix.MASS_CANCEL, {fix.CL_ORD_ID: "all", fix.MASS_CANCEL_TYPE: 7,
                                                fix.TRANSACT_TIME: fix.timestamp()}, fix.MASS_CANCEL_REPORT)
 
+    def cancel_all_twice(self, without_a_group):
+        """The second cancel passes over orders that the first is cancelling, one of them in a group that is away."""
+        key = self._key(LEAVER)
+        for first in ("cancel_all", "a disconnect"):
+            with self._resting(f"{first}, then cancel_all", key) as (visitor, _), without_a_group():
+                answers = visitor.outcomes([visitor.number("cancel_all", EVERY)], 0.5) if first == "cancel_all" else []
+                visitor.close()
+                with closing(self._visit(key)) as second:
+                    answers += second.outcomes([second.number("cancel_all", EVERY)], 1.5)
+                self.record.held_sweeps.append((first, answers))
+
     def revoke(self, crash_leader):
         self.revoked_keys = [self._key(REVOKED, serial) for serial in (1, 2)]
         with self._resting("the key was revoked", self.revoked_keys[1]) as (visitor, _):
             self.cluster.run("revoke", "trade", REVOKED)
             crash_leader()
             self.record.revoked.append(("at once", "its session", visitor.await_end()))
-        self.try_revoked_keys("after a failover")
+        self.record.revoked += self.try_keys("after a failover", self.revoked_keys)
         with self._resting("the next key's connection closed", self._key(REVOKED, 3)) as (visitor, _):
             visitor.close()
 
-    def try_revoked_keys(self, when):
+    def try_keys(self, when, keys):
+        """What each key is told, on every gateway and protocol."""
         def over_websocket(*arguments):
             connection = websocket.Connection(*arguments)
             connection.log_on(1, 1, True, 0, 0)
             return connection
 
+        attempts = []
         for port, log_on in (("port", Visitor), ("websocket_port", over_websocket), ("fix_port", FixVisitor)):
             for address in self.cluster.gateways[port]:
-                for key in self.revoked_keys:
+                for key in keys:
                     try:
                         log_on(address, self.cluster.authority, key).close()
                         told = "logged on"
                     except OSError as error:
                         told = getattr(error, "cause", str(error))
-                    self.record.revoked.append((when, port, told))
+                    attempts.append((when, port, told))
+        return attempts
 
     @contextmanager
     def amend_without_results(self):

@@ -83,6 +83,35 @@ class Transfer(NamedTuple):
     units: int
     applied: bool
     attempts: int = 1
+    started: float = 0
+    ended: float = 0
+
+
+class Day(NamedTuple):
+    """An account's statement of a day that ended while `away` was, just after a deposit."""
+    away: str
+    date: str
+    zone: str
+    deposit: Transfer
+    printed: list  # (exit code, lines, error): meanwhile, once all was back, and at the end.
+    next_day: list  # Its lines, at the end.
+
+
+class Restore(NamedTuple):
+    """What was seen around a restore that lost a trade, a withdrawal and a revocation. Rows are by stream."""
+    backed_up: list  # Balances.
+    before: dict  # Ledgers' rows, by (ledger, stream).
+    lost: dict  # The rows that followed the backup.
+    unasked: tuple  # Exit code and error of a restore without --accept-data-loss.
+    restored: list  # Balances.
+    outcomes: list  # Of an order in each group, before `resume`.
+    revoked: list  # What the revoked keys were told.
+    fresh: dict  # The first rows of the new generation.
+    topics: dict  # Kafka's rows, at the end.
+    after: dict  # As `before`, at the end.
+    closing: list  # Balances.
+    statements: list
+    verify: tuple
 
 
 class Clearing(NamedTuple):
@@ -172,6 +201,7 @@ class Record:
     step_down_s: float = 0  # How long a leader without a majority may go on.
     accounts: dict = field(default_factory=dict)
     transfers: list = field(default_factory=list)
+    rivals: list = field(default_factory=list)  # Transfers that were refused because another had their key.
     poor: tuple = ()  # Accounts that may run out of funds.
     tails: dict = field(default_factory=dict)  # By stream: (time, row).
     tail_exits: list = field(default_factory=list)
@@ -185,8 +215,10 @@ class Record:
     ledgers: dict = field(default_factory=dict)  # By (ledger, stream): its rows at the end.
     lost_disks: list = field(default_factory=list)  # (node, "empty" | "old", whether the first trim was done)
     statements: list = field(default_factory=list)  # The lines that `statement` printed.
+    days: list = field(default_factory=list)
     prints: list = field(default_factory=list)  # Market data's trades: (instrument, taker's side, price, lots, stamp)
     clearings: list = field(default_factory=list)
+    held_sweeps: list = field(default_factory=list)  # (what cancelled first, answers while a group was away)
     holds: list = field(default_factory=list)
     revoked: list = field(default_factory=list)  # (when, way in, what a revoked key was told)
     greed: list = field(default_factory=list)
@@ -196,6 +228,8 @@ class Record:
     pauses: list = field(default_factory=list)  # No trader, ledger or Kafka, so no output to time.
     cut_off: list = field(default_factory=list)  # A leader ran, and its followers were frozen.
     forgetful: list = field(default_factory=list)  # `nodes` could not prove their disks, and lacked a majority.
+    restarts: list = field(default_factory=list)  # No process ran at the start, and all had been started at the end.
+    restore: Restore | None = None
     verify: tuple = ()  # Exit code and output.
 
     def deposits(self, transfers=None):

@@ -1,15 +1,16 @@
-"""One audit from start to end: some of the faults, a checkpoint and a trim, the others, and a last checkpoint."""
+"""One audit from start to end: some of the faults, a checkpoint and a trim, the others, a checkpoint, and a restore."""
 
 import time
-from datetime import datetime, timedelta, timezone
 
-import topics
-from cluster import Cluster, in_parallel, unguarded, wait_for
+import readers
+from cluster import Cluster, in_parallel, wait_for
+from days import Days
 from faults import Faults
 from fix import FixTrader
 from observers import Observers
 from probes import GREEDY, LEAVER, REVOKED, Probes
 from record import Checkpoint, Trim, Window
+from restorer import Restorer
 from trader import Trader
 from treasurer import Treasurer
 from venue import ASSETS, LISTINGS
@@ -18,10 +19,6 @@ ACCOUNTS = range(1, 9)
 PROTOCOLS = {3: "websocket", 4: "websocket", 5: "fix", 6: "fix", 7: "binary version 1"}
 SUBSCRIBER = 12
 RICH, POOR = 10**18, {0: 10**6, 1: 5 * 10**5, 2: 5 * 10**7}
-LEDGER_COLUMNS = {
-    "trades": "id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity, time_ms, trade_id,"
-              " taker_side, buyer_request, seller_request",
-    "changes": "id, time_ms, after_trade_id, number, kind, account, asset, units, name"}
 # In election timeouts, which a new cluster fits to its machine.
 STEP_DOWN_TIMEOUTS = 5
 
@@ -34,7 +31,8 @@ class Session:
         self.traders = []
         self.treasurer = Treasurer(self.cluster, record, ACCOUNTS[:-1], options.seed)
         self.probes = Probes(self.cluster, record)
-        self.faults = Faults(self.cluster, self.observers, self.traders, self.probes, record, options.seed)
+        self.days = Days(self.cluster, self.treasurer, record)
+        self.faults = Faults(self.cluster, self.observers, self.traders, self.probes, self.days, record, options.seed)
         self.streams = record.layout.streams()
         self.started = time.time()
 
@@ -49,9 +47,11 @@ class Session:
             self._trade_through(after_trim, paused)
             self.record.pauses.append(Window(time.time(), float("inf"), "traders"))
             self.treasurer.repeat(self.record.transfers[0])
-            self.probes.try_revoked_keys("at the end")
+            self.record.revoked += self.probes.try_keys("at the end", self.probes.revoked_keys)
             self._checkpoint()
             self._close_out()
+            self.observers.stop()
+            Restorer(self.cluster, self.probes, self.record, self.options.kafka).run(self.started)
         finally:
             self.treasurer.stopping = True
             self._stop_traders()
@@ -129,7 +129,7 @@ class Session:
             lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
         numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
         self.record.checkpoints.append(
-            Checkpoint(numbers, self.cluster.run("balances").splitlines()[1:], reads, len(self.record.transfers)))
+            Checkpoint(numbers, readers.balances(self.cluster), reads, len(self.record.transfers)))
 
     def _trim(self):
         """Lets the trim take everything so far, then holds it again."""
@@ -154,22 +154,12 @@ class Session:
         self._stop_traders()
         for trader in self.traders:  # Together they would keep each other from sending heartbeats.
             trader.close_out()
-        for name in self.cluster.members("ledger"):
-            for kind, columns in LEDGER_COLUMNS.items():
-                for group, stream in enumerate(record.layout.names(kind), 1):
-                    rows = self.cluster.query_ledger(
-                        name, f"SELECT {columns} FROM {kind} WHERE oms_group = {group} ORDER BY id")
-                    record.ledgers[name, stream] = [",".join(map(str, row)) for row in rows]
-        day = datetime.fromtimestamp(self.started, timezone.utc).date()
-        while day <= datetime.now(timezone.utc).date():
-            record.statements += unguarded(self.cluster.run("statement", "--date", day)).splitlines()[1:]
-            day += timedelta(days=1)
+        record.ledgers = readers.ledgers(self.cluster, record.layout)
+        record.statements = readers.statements(self.cluster, self.started)
+        self.days.close_out()
         record.elections = self.cluster.elections()
-        if self.options.kafka:
-            record.kafka = {stream: topics.read(self.options.kafka, self.cluster.id, stream)
-                            for stream in self.streams}
-        verify = self.cluster.attempt("verify")
-        record.verify = verify.returncode, verify.stdout + verify.stderr
+        record.kafka = readers.kafka(self.cluster, self.options.kafka, self.streams)
+        record.verify = readers.verify(self.cluster)
 
     def _stop_traders(self):
         for trader in self.traders:

@@ -5,7 +5,7 @@ import socket
 import struct
 
 from cluster import Stuck
-from matcher import GENERATION
+from layout import generation_of
 from wire import decode, number_at
 
 FETCH, METADATA, VERSION = 1, 3, 4
@@ -99,7 +99,7 @@ def _row(stream, value):
         fields += [f"{generation}-{fields[0]}-{fields[1]}", "buy" if taker_buys else "sell", buyers_request,
                    sellers_request]
     else:
-        fields = _result(decode(value[26:26 + length]), f"{GENERATION}-{group}-{message_id}")
+        fields = _result(decode(value[26:26 + length]), f"{generation_of(message_id)}-{group}-{message_id}")
     return ",".join(map(str, (message_id, previous, *fields)))
 
 

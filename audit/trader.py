@@ -175,11 +175,11 @@ class Trader(threading.Thread):
             if number and isinstance(body, Answer):
                 self.answered.add(body.request)
                 self.highest_answered = max(self.highest_answered, body.request)
-            if isinstance(body, Execution) and body.kind == "fill" and body.open and not body.buy:
+            if isinstance(body, Execution) and body.kind == "fill" and body.open:
                 self._maybe_park(body)
 
     def _maybe_park(self, fill):
-        """Moves a sell that has traded as far from its average as an amend may, or one tick farther."""
+        """Moves an order that has traded as far from its average as an amend may, or one tick farther."""
         if self.trading and self.record.protocol != "binary version 1" and self.random.random() < 0.02:
             total = fill.open + fill.filled
             self.orders.append(Request(self.account, 0, "amend", fill.instrument, quantity=total, target=fill.request,

@@ -26,17 +26,19 @@ class Visitor(wire.Connection):
 
     def ask(self, requests):
         """Sends requests, and returns their numbers once all are accepted."""
-        self.send_requests(requests)
-        waiting, deadline = {request.number for request in requests}, time.time() + PATIENCE_S
-        while waiting:
-            for _, _, body, _ in self.receive_reports(0.05)[1]:
-                if isinstance(body, Answer) and body.request in waiting:
-                    if body.outcome != "accepted":
-                        raise Stuck(f"account {self.account} was answered {body}")
-                    waiting.remove(body.request)
-            if time.time() > deadline:
-                raise Stuck(f"account {self.account} has no answer to {waiting}")
+        outcomes = self.outcomes(requests)
+        if outcomes != ["accepted"] * len(requests):
+            raise Stuck(f"account {self.account} was answered {outcomes} to {requests}")
         return [request.number for request in requests]
+
+    def outcomes(self, requests, seconds=PATIENCE_S):
+        """Sends requests, and returns the outcomes of those that are answered in time."""
+        self.send_requests(requests)
+        numbers, outcomes, deadline = {request.number for request in requests}, {}, time.time() + seconds
+        while len(outcomes) < len(numbers) and time.time() < deadline:
+            outcomes.update((body.request, body.outcome) for _, _, body, _ in self.receive_reports(0.05)[1]
+                            if isinstance(body, Answer) and body.request in numbers)
+        return list(outcomes.values())
 
     def await_end(self):
         """Why the gateway ends the session, if it does."""
