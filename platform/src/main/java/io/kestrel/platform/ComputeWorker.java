@@ -11,6 +11,6 @@ public interface ComputeWorker extends Worker {
     /** Holds the loop up until the worker is idle. No callback runs meanwhile. */
     void await();
 
-    /** Work that takes less than this is sooner done on the loop than handed over. */
+    /** A backlog that takes less than this is better worked off by the loop than handed over. */
     long handOffNs();
 }

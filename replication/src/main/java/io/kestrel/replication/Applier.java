@@ -7,8 +7,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Has committed entries applied, a {@link Stretch} at a time. The loop lends the machine to another thread for each, unless
- * it would be done sooner by itself, and delivers the effects when it has the machine back.
+ * Has committed entries applied, a {@link Stretch} at a time. The loop does a small backlog itself. For a larger one it
+ * lends the machine to another thread, goes on with its sockets and log, and delivers the effects when it has it back.
  */
 final class Applier {
     /** About a millisecond of orders, after which a leader's output is worth sending. */
@@ -155,7 +155,7 @@ final class Applier {
                 ? log.sliceAfter(appliedIndex, commitIndex, mostBytes).entries()
                 : NOTHING;
         stretch.plan(appliedIndex, timeMs, entries);
-        lent = paused || !worker.isIdle() || cost.estimateNs(entries.capacity()) >= worker.handOffNs();
+        lent = paused || !worker.isIdle() || committedBacklogNs() >= worker.handOffNs();
         if (lent) {
             worker.run(stretch, () -> {});
             return false;

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /** A {@link ComputeWorker} on a thread of its own. */
 final class ComputeLane implements ComputeWorker {
-    /** Waking this thread, and then the loop, takes about this long in a busy virtual machine. */
-    private static final long HAND_OFF_NS = 300_000;
+    /** Two wake-ups, and the state's move to another core's cache, cost a third of this. See journal/order-path.md. */
+    private static final long HAND_OFF_NS = 1_000_000;
 
     private final EventLoop loop;
     private final Thread thread;
