@@ -36,6 +36,8 @@ index. The model never needed that, since it has only logs. The code now does wh
 
 ## Replay by time
 
+This rule has given way to [replaying before standing](replay-first.md).
+
 Applying is timed as it happens. The same measure, per byte, estimates a backlog. Bytes alone mislead: the bus applies a
 megabyte far faster than matching does.
 

@@ -42,3 +42,15 @@ With rare snapshots, a leader that starts from a snapshot of an idle group has h
 in the simulator for a follower's replay. We first had leaders write one more check after the last confirmation. That failed, because a
 restart drops the log before the snapshot. The snapshot's head now has the last confirmed digest, which counts if the
 state's own is the same.
+
+## At full size
+
+On separate 4-core machines at 300,000/s over 40 connections, 45 s into a `burst` tape, one run each, with the record checked:
+
+| Fault | From the start to output | From the last election |
+| --- | --- | --- |
+| Every process killed | 7.9 s | 0.12 s |
+| Power cut on all replicas | 6.5 s | 0.10 s |
+
+Rare snapshots by themselves could not be told from the noise in three alternating runs: medians of 17.6, 9.7 and 18.3 ms
+against 14.2, 12.5 and 10.1, with 61, 5 and 46 s withheld against 21, 13 and 4. [Switched within a run](order-path.md#why-snapshots-cost-so-much), snapshots cost 2 to 3 ms while they last.
