@@ -15,14 +15,24 @@ Only matching knows at the moment of the amend, but a resting order there keeps 
 
 The price is that a reduce must now look its order up when it is admitted. The lookahead fetches those lines with the rest.
 A reduce that 0.1.0 had sent, and that is still on its way at the upgrade, is not counted until its result comes. An amend
-in between leaves too few lots open, never too many, and its report says how many. We thought that was the end of it, but the
+in between left too few lots open, never too many, and its report said how many. We thought that was the end of it, but the
 total before stayed too high, so an order amended to 20 had 16, and one amended to 3 was cancelled.
 
 | Option | Why not, or why |
 | --- | --- |
 | Count the reduces that are on their way at the upgrade | The first rules keep only their numbers, and more state would change their digest |
-| Refuse amends until those requests are settled | A request that rests has no result, so nothing says when that is |
-| **Take the first result's shortfall off the totals** | Chosen. Amends admitted before that result still fall short, and no later one does |
+| Take the first result's shortfall off the totals | Our first fix. Amends admitted before that result still fell short: 6 open of 10 |
+| Hold the amend back until the reduce is settled | The account's later requests would overtake it |
+| **Refuse amends until those requests are settled** | Chosen |
+
+We had rejected refusing, because a request that rests has no result, so nothing says when all are settled. A cancel of order 0
+always has one. The upgrade sends it to each matching group, and amends resume when results reach its sequence. The queue of sent
+requests cannot stand in for it, since it also drops entries when it is full. Orders pay nothing: the tests are in an amend, in
+the receipt of the group's own requests, and once for each excerpt of results.
+
+The refusal is `rate_limited`, which already stands for an order with too many changes unanswered. A reason of its own would be
+a value that released clients cannot decode. The shortfall is still taken off the totals, for amends that the second rules
+admitted. A group that goes on from those rules sends no marker, or every rolling upgrade would refuse amends.
 
 ## What to freeze
 

@@ -42,11 +42,22 @@ Each group had its own keys, so one ID sent for accounts of two groups was paid 
 | A hash of the key picks the group that keeps it | Adding a group moves keys, and those already paid are in the wrong place |
 | The first group keeps all keys | It does not know those that other groups have already paid |
 | Ask the other groups first | Two senders at once both find nothing |
-| **Use the key up in every other group, then pay** | Chosen. It needs no new message or state, so it also holds during an upgrade and after groups are added |
+| Use the key up in every other group, then pay | Our first fix. Only the sender saw to it, so `OmsClient.change` still paid in each group. And two racing senders could each use the key up where the other would pay, so that neither was paid |
+| The payer's leader asks the other groups | Old programs would go on working with several groups. But these groups have no links to each other, and a node would need an operator's rights in them. Not built |
+| **Reserve it in the lower groups, check it in the higher, and have the payer demand both** | Chosen |
 
-The key is used up by a transfer of no movements. Two transfers of one key for different groups each need that in the group where the
-other pays, so at most one is paid; if they race, both may be refused. The price is that every group holds every key, and that a
-transfer needs all groups to answer.
+A transfer of no movements clears a key, and the paying call names the groups that have cleared it. Between any two groups the
+lower one decides: its table has the key either as paid or as reserved. So exactly one of two racing senders wins.
+
+We expected that every group would have to be told of a new one before that could pay. But a group's own number says which are
+lower, so a new group is safe from its first entry. The higher groups matter only for keys that they paid under earlier rules, or whose
+reservation a restore has lost. For those, each leader logs the number of groups in its file, along with the members' memory.
+
+The payer takes the call's word for which groups have cleared the key. Only `OmsClient.transfer` fills that in, and no `OmsChange`
+can. Signed proofs would stop an admin key from forging the call, but that key can deposit anything under a new ID, and groups
+on earlier rules could give none. A refusal for want of clearing leaves the key free, so the same ID can be sent again rightly.
+
+The price is that the first group holds every key, and that a transfer needs all groups to answer.
 
 A full disk refuses transfers, and advises a new key. From a group that only reserves the key, that advice could have doubled a
 transfer which was paid before the group was added. So a reservation writes to no stream, and no pressure refuses it.

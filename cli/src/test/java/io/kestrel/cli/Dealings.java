@@ -137,8 +137,7 @@ final class Dealings {
 
     private void deposit(Cluster cluster, int account, int asset, long units) {
         cluster.venue()
-                .holderOf(account)
-                .change(new OmsChange.Transfer(
+                .transfer(new OmsChange.Transfer(
                         "t" + ++transfers, List.of(new OmsChange.Movement(account, asset, units))));
         move(account, asset, units);
     }

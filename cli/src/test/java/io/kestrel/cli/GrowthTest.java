@@ -48,6 +48,7 @@ class GrowthTest {
             local.ok("add-instrument --instrument 9 --symbol BUSY --matching-group 2");
             local.ok("add-accounts --from 21 --to 22 --oms-group 2");
             local.ok("deposit --account 21 --asset 0 --id late-cash --amount 1000");
+            local.run("deposit --account 21 --asset 0 --id cash --amount 1000").failedWith(1, "with other content");
             local.ok("deposit --account 2 --asset 9 --id busy --amount 10");
             trade(local, 21, 2, 1);
             trade(local, 21, 2, 9);

@@ -80,7 +80,12 @@ class StoredClusterTest {
         }
         awaitPosted(test, 603);
         assertThat(rows(test, "bus-1-a", "trades-1", 602, 603))
-                .containsExactly("602,601,1,602,1,2,1,10,70", "603,602,1,603,1,2,1,12,5");
+                .containsExactly("602,601,1,603,1,2,1,10,70", "603,602,1,604,1,2,1,12,5");
+        // The upgrade's marker, which ends the refusal of amends.
+        assertThat(rows(test, "bus-1-a", "results-1", 602, 602))
+                .singleElement()
+                .asString()
+                .contains(",missed,");
         test.ok("verify");
     }
 

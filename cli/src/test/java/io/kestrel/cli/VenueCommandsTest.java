@@ -3,8 +3,10 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.OmsClient;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.platform.Identity;
@@ -12,7 +14,9 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,8 +67,11 @@ class VenueCommandsTest {
 
     @Test
     void aTransferIdIsPaidOnceInTheWholeVenue() {
-        // Straight to one group, as an earlier release's command sent it.
-        cluster.venue().holderOf(18).change(new OmsChange.Transfer("old", List.of(new OmsChange.Movement(18, 0, 1))));
+        OmsChange straight = new OmsChange.Transfer("old", List.of(new OmsChange.Movement(18, 0, 1)));
+        assertThatThrownBy(() -> cluster.venue().holderOf(18).change(straight))
+                .hasMessageContaining("oms-1 has not cleared");
+        assertThat(local.ok("deposit --account 18 --asset 0 --amount 1 --id old"))
+                .containsExactly("done");
         local.ok("deposit --account 17 --asset 0 --amount 10 --id odd");
         local.ok("deposit --account 18 --asset 0 --amount 100 --id even");
 
@@ -74,6 +81,23 @@ class VenueCommandsTest {
         assertThat(local.ok("deposit --account 18 --asset 0 --amount 1 --id old"))
                 .containsExactly("already done");
         assertThat(local.ok("balances")).contains("17,0,10,0,,0,10,0", "18,0,101,0,,0,101,0");
+    }
+
+    @Test
+    void theFirstGroupLearnsOfTheSecond() throws IOException {
+        OmsClient first = cluster.venue().holderOf(17);
+        assertThat(Await.until(
+                        TestCluster.PATIENCE,
+                        () -> first.query(new OmsCall.GetCapacities(), OmsReply.Capacities.class)
+                                        .memory()
+                                        .omsGroups()
+                                == 2))
+                .isTrue();
+        var transfer = new OmsChange.Transfer("alone", List.of(new OmsChange.Movement(17, 0, 1)));
+
+        assertThatThrownBy(() -> first.change(transfer)).hasMessageContaining("oms-2 has not cleared");
+        assertThatThrownBy(() -> first.transfer(transfer, List.of(first)))
+                .hasMessageContaining("oms-2 has not cleared");
     }
 
     @Test

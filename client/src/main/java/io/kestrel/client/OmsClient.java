@@ -38,6 +38,37 @@ public final class OmsClient {
         return call(new OmsCall.Admin(identity, change), OmsReply.Done.class);
     }
 
+    /**
+     * Applies a transfer in this group, and its key once in the whole venue. Every other group clears the key first, so all
+     * must answer. After a timeout send the same one again.
+     *
+     * @param groups all order-management groups, in any order, with or without this one
+     */
+    public OmsReply.Done transfer(OmsChange.Transfer transfer, List<OmsClient> groups) {
+        var keyAlone = new OmsChange.Transfer(transfer.key(), List.of(), transfer.issuedMs());
+        List<OmsClient> others =
+                groups.stream().filter(other -> !other.group.equals(group)).toList();
+        int payer = others.isEmpty() ? 0 : venue().group();
+        List<Integer> clearedBy = new ArrayList<>();
+        for (OmsClient other : others) {
+            String name = "another group";
+            try {
+                int number = other.venue().group();
+                name = "oms-" + number;
+                if (number != payer) {
+                    other.call(new OmsCall.Admin(other.identity, keyAlone, payer, List.of()), OmsReply.Done.class);
+                    clearedBy.add(number);
+                }
+            } catch (KestrelException e) {
+                throw new KestrelException(
+                        name + " did not clear the key: " + e.getMessage()
+                                + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did",
+                        e);
+            }
+        }
+        return call(new OmsCall.Admin(identity, transfer, 0, clearedBy), OmsReply.Done.class);
+    }
+
     /** Ends the days before this time for good. A read key is enough. */
     public OmsReply.DaysClosed closeDays(long nowMs) {
         return call(new OmsCall.CloseDays(nowMs), OmsReply.DaysClosed.class);

@@ -88,7 +88,7 @@ final class MemorySurvey {
         }
         if (hasNews && parts.replica().hasRoom()) {
             hasNews = false;
-            proposeIfChanged(oms.capacities().memory());
+            proposeIfChanged(oms.capacities().memory(), oms.rules().started());
         }
     }
 
@@ -128,13 +128,14 @@ final class MemorySurvey {
         hasNews = true;
     }
 
-    private void proposeIfChanged(OmsCall.SetMemory logged) {
+    private void proposeIfChanged(OmsCall.SetMemory logged, int rules) {
         List<String> matching = matchingGroups();
         int omsGroups = config.groups("oms");
         OmsCall.SetMemory found = new OmsCall.SetMemory(
                 least(List.of(parts.group()), logged.stateBytes(), bytes -> bytes),
                 least(matching, logged.matchingOrders(), bytes -> Math.max(1, ordersIn(bytes) / omsGroups)),
-                matching.size());
+                matching.size(),
+                rules >= 3 ? omsGroups : 0);
         if (!found.equals(logged)) {
             parts.platform()
                     .log("capacities now fit " + (found.stateBytes() >> 20) + " MiB here"

@@ -45,15 +45,16 @@ final class Administration {
     }
 
     OmsReply onChange(OmsCall.Admin call, long timeMs) {
-        Optional<OmsReply> earlier =
-                call.change() instanceof Transfer transfer ? treasury.keys().earlierReply(transfer) : Optional.empty();
+        Optional<OmsReply> earlier = call.change() instanceof Transfer transfer
+                ? treasury.replyWithoutChange(transfer, call.payer(), timeMs)
+                : Optional.empty();
         if (earlier.isPresent()) {
             return earlier.get();
         }
         boolean reserves = call.change() instanceof Transfer transfer && treasury.onlyReserves(transfer);
         String action = AuditText.of(call.change()) + (reserves ? "the key is kept for another group" : "");
         try {
-            List<Change.Event> effects = apply(call.change(), timeMs);
+            List<Change.Event> effects = apply(call, timeMs);
             AuditEntry entry = state.auditTrail.add(timeMs, call.by(), action, "");
             if (!reserves) {
                 publish(entry, effects);
@@ -82,9 +83,10 @@ final class Administration {
     }
 
     /** Returns what a ledger needs to know of it. */
-    private List<Change.Event> apply(OmsChange change, long timeMs) {
+    private List<Change.Event> apply(OmsCall.Admin call, long timeMs) {
+        OmsChange change = call.change();
         if (change instanceof Transfer transfer) {
-            return treasury.transfer(transfer, timeMs);
+            return treasury.transfer(transfer, call.clearedBy(), timeMs);
         } else if (change instanceof ListInstruments list) {
             return openingStreams(new ListingDraft(state).list(list.instruments()));
         } else if (change instanceof OmsChange.CopyListings copy) {

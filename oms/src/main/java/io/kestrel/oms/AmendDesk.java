@@ -40,6 +40,9 @@ final class AmendDesk {
             return Outcome.INVALID_TIF;
         }
         int order = orders.targetOf(request);
+        if (order != Pool.NONE && state.uncounted.mayBeOnTheirWay(group)) {
+            return Outcome.RATE_LIMITED;
+        }
         if (state.venue.hasRules3()) {
             // The second rules could leave a total too high for good.
             amends.onReduced(order);

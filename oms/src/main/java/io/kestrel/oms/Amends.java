@@ -117,8 +117,8 @@ final class Amends {
     }
 
     /**
-     * An amend has left fewer lots than its total, because matching took a reduce that was never counted for a fill. It
-     * does the same to the amends on their way, and to no later one once the totals say so.
+     * An amend has left fewer lots than its total, because matching took a reduce that the second rules never counted for
+     * a fill. It does the same to the amends on their way, and to no later one once the totals say so.
      */
     void onShortfall(int order, long lots) {
         long record = orders.view(order);

@@ -13,6 +13,7 @@ import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,22 @@ final class MatchingLink {
         amend.target = request.target;
         amend.totalBefore = request.totalBefore;
         amend.write(out);
+    }
+
+    /** Sends the marker of {@link UncountedReduces}: a cancel of order 0, which no account has, so that it always misses. */
+    void sendMarker(int group) {
+        int anySlot = state.accounts.lastSlot();
+        begin(Action.CANCEL, anySlot, 0);
+        cancel.target = 0;
+        cancel.instrument = IntStream.rangeClosed(1, state.venue.highestInstrument())
+                .filter(instrument -> state.venue.matchingGroup(instrument) == group)
+                .findFirst()
+                .orElseThrow();
+        Outbox outbox = requireNonNull(orders[group]);
+        cancel.write(outbox.begin());
+        outbox.end();
+        state.sent.add(group, anySlot, 0);
+        state.uncounted.onMarkerSent(group);
     }
 
     /** Whether an account has an order that no mass cancel has yet been sent for. */

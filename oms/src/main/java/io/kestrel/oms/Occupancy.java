@@ -21,7 +21,10 @@ record Occupancy(OmsState state) {
                                 capacities.setByOperator(table) != 0))
                         .toList(),
                 new OmsCall.SetMemory(
-                        capacities.memoryBytes(), capacities.matchingOrders(), capacities.matchingGroups()));
+                        capacities.memoryBytes(),
+                        capacities.matchingOrders(),
+                        capacities.matchingGroups(),
+                        state.peers.count()));
     }
 
     /** A line for each table that is over four fifths full. */

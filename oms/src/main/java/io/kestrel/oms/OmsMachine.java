@@ -64,7 +64,7 @@ public final class OmsMachine implements Machine {
         matching = new MatchingLink(group, state, outboxes);
         receipts = new Receipts(group, state, reporter);
         Sessions sessions = new Sessions(state, matching, reporter);
-        Treasury treasury = new Treasury(state);
+        Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
         intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
         Outbox trades = outboxes.named(Streams.trades(group));
@@ -227,6 +227,9 @@ public final class OmsMachine implements Machine {
             reply = error.isEmpty() ? state.notebooks.room() : new OmsReply.Failed(error);
         } else if (call instanceof OmsCall.SetMemory memory && state.venue.hasRules2()) {
             state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());
+            if (state.venue.hasRules3()) {
+                state.peers.setCount(memory.omsGroups());
+            }
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         }
@@ -251,6 +254,11 @@ public final class OmsMachine implements Machine {
         if (before < 3 && version >= 3) {
             state.memory.startLayout(OmsState.LAYOUT_OF_RULES_3);
             state.revocations.startRules3();
+            if (before < 2) {
+                state.venue.matchingGroups().stream()
+                        .filter(receipts::hasSentTo)
+                        .forEach(matching::sendMarker);
+            }
         }
         if (before < 2 && version >= 2) {
             state.startRules2();

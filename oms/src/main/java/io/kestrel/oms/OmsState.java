@@ -32,6 +32,8 @@ final class OmsState {
     final Notebooks notebooks = new Notebooks(memory, accounts, venue, capacities);
     final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     final Limits limits = new Limits(accounts, venue);
+    final PeerGroups peers = new PeerGroups(sinceRules3);
+    final UncountedReduces uncounted = new UncountedReduces(sinceRules3);
 
     void restore(InputStream image) throws IOException {
         memory.restore(image);

@@ -6,6 +6,7 @@ import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
 
 /** Answers requests when the matching groups' receipts for them come back. */
@@ -131,6 +132,9 @@ final class Receipts {
             } else if (number != 0) {
                 reporter.accepted(
                         state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at, timeMs);
+            } else if (SentRequests.slot(run, at) != Pool.NONE) {
+                // Of this group's own requests, only the marker has a slot.
+                state.uncounted.onMarkerAnswered(group, firstSequence + at);
             }
         }
     }

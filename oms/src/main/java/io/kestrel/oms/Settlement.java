@@ -24,6 +24,7 @@ final class Settlement {
     private final OpenOrders orders;
     private final Amends amends;
     private final SentRequests sent;
+    private final UncountedReduces uncounted;
     private final Receipts receipts;
     private final Reporter reporter;
     private final Outbox trades;
@@ -43,6 +44,7 @@ final class Settlement {
         orders = state.orders;
         amends = state.amends;
         sent = state.sent;
+        uncounted = state.uncounted;
         this.receipts = receipts;
         this.reporter = reporter;
         this.trades = trades;
@@ -70,6 +72,7 @@ final class Settlement {
             apply(group, count);
         }
         sent.advanceTo(group, lastSequence);
+        uncounted.onSettled(group, lastSequence);
         results.advance(group, excerpt);
         holdings.raiseVersion();
         return null;

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import static io.kestrel.oms.RefusedException.refuseIf;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
@@ -81,13 +82,7 @@ final class TransferKeys {
      * A refusal by {@code checks} uses it too, or a delayed copy could take effect after its sender was told that it had not.
      */
     void use(Transfer transfer, long timeMs, Runnable checks) {
-        int chars = transfer.key().length();
-        refuseIf(chars < 1 || chars > MAX_CHARS, "a transfer's key must have 1 to " + MAX_CHARS + " characters");
-        refuseIf(
-                isUndecoded(transfer),
-                "the key has a character that stands for undecodable bytes; send it from a UTF-8 locale");
-        Fingerprint key = Fingerprint.of(transfer.key());
-        refuseIf(key.findIn(keys) != Pool.NONE, "this key was used for a transfer with other content");
+        Fingerprint key = requireNotHeld(transfer);
         if (!state.venue.hasRules2()) {
             refuseIf(
                     keys.size() >= MAX_UNDER_FIRST_RULES,
@@ -109,6 +104,28 @@ final class TransferKeys {
         refuseIf(early, "the key's time of issue is in the future");
         checks.run();
         uses.set(row, timeMs);
+    }
+
+    /** Says whether the key is unused, and leaves it so. */
+    OmsReply check(Transfer transfer, long timeMs) {
+        try {
+            requireNotHeld(transfer);
+            requireUnused(transfer, timeMs);
+            return new OmsReply.Done(false);
+        } catch (RefusedException e) {
+            return new OmsReply.Failed(requireNonNull(e.getMessage()));
+        }
+    }
+
+    private Fingerprint requireNotHeld(Transfer transfer) {
+        int chars = transfer.key().length();
+        refuseIf(chars < 1 || chars > MAX_CHARS, "a transfer's key must have 1 to " + MAX_CHARS + " characters");
+        refuseIf(
+                isUndecoded(transfer),
+                "the key has a character that stands for undecodable bytes; send it from a UTF-8 locale");
+        Fingerprint key = Fingerprint.of(transfer.key());
+        refuseIf(key.findIn(keys) != Pool.NONE, "this key was used for a transfer with other content");
+        return key;
     }
 
     /** A copy of a transfer that is refused here will always be refused, so its key need not be used. */

@@ -5,22 +5,26 @@ import static io.kestrel.oms.RefusedException.refuseIf;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsChange.Transfer;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.state.LongArray;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Deposits and withdrawals, and the supply cap that keeps every balance from overflowing. */
 final class Treasury {
+    private final int group;
     private final OmsState state;
     /** By asset, deposits less withdrawals. Negative if funds that came from other groups were withdrawn here. */
     private final LongArray deposited;
 
     private final TransferKeys keys;
 
-    Treasury(OmsState state) {
+    Treasury(int group, OmsState state) {
+        this.group = group;
         this.state = state;
         deposited = state.memory.array(1);
         keys = new TransferKeys(state);
@@ -52,12 +56,24 @@ final class Treasury {
                 RecordShare.REVOCATIONS.capacityFor(state.revocations.bytes()));
     }
 
-    TransferKeys keys() {
-        return keys;
+    /**
+     * The reply to a transfer that changes nothing: a repeat, or the clearing of a key for a lower group. That group decides
+     * between the two, since this one pays only under keys that are reserved there. Reserving it here as well would let
+     * two racing senders shut each other out.
+     */
+    Optional<OmsReply> replyWithoutChange(Transfer transfer, int payer, long timeMs) {
+        Optional<OmsReply> earlier = keys.earlierReply(transfer);
+        return earlier.isEmpty() && onlyReserves(transfer) && payer > 0 && payer < group
+                ? Optional.of(keys.check(transfer, timeMs))
+                : earlier;
     }
 
     /** Applies a transfer that has no earlier reply. Its outcome must be the audit trail's next entry. */
-    List<Change.Event> transfer(Transfer transfer, long timeMs) {
+    List<Change.Event> transfer(Transfer transfer, List<Integer> clearedBy, long timeMs) {
+        if (state.venue.hasRules3() && !onlyReserves(transfer)) {
+            // Every copy of this call is refused likewise, so the key stays free for one that is sent rightly.
+            state.peers.requireAllOthers(group, clearedBy);
+        }
         keys.use(transfer, timeMs, () -> {
             refuseIf(
                     state.venue.hasRules3() && state.venue.pressure(0) == Pressure.FULL && !onlyReserves(transfer),

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +111,12 @@ final class TestOms {
         });
     }
 
+    /** A transfer goes as if the lower groups had cleared its key. */
     OmsReply change(OmsChange change) {
-        return command(ADMIN, new OmsCall.Admin(ADMIN, change));
+        return command(
+                ADMIN,
+                new OmsCall.Admin(
+                        ADMIN, change, 0, IntStream.range(1, group).boxed().toList()));
     }
 
     void apply(OmsChange change) {

@@ -47,27 +47,12 @@ public final class Venue {
         throw away != null ? away : new IllegalArgumentException("there is no account " + account);
     }
 
-    /**
-     * Applies a transfer in the group that holds its accounts, and its key once in the whole venue: every other group first
-     * uses the key up on a transfer of nothing, which fails if it has moved funds there. So all groups must answer.
-     */
+    /** Applies a transfer in the group that holds its accounts, and its key once in the whole venue. All groups must answer. */
     public OmsReply.Done transfer(OmsChange.Transfer transfer) {
         if (transfer.movements().isEmpty()) {
             throw new IllegalArgumentException("a transfer needs a movement");
         }
-        OmsClient holder = holderOf(transfer.movements().get(0).account());
-        var claim = new OmsChange.Transfer(transfer.key(), List.of(), transfer.issuedMs());
-        for (int i = 0; i < groups.size(); i++) {
-            try {
-                if (!groups.get(i).equals(holder)) {
-                    groups.get(i).change(claim);
-                }
-            } catch (KestrelException e) {
-                throw new KestrelException("oms-" + (i + 1) + " did not reserve the key: " + e.getMessage()
-                        + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did");
-            }
-        }
-        return holder.change(transfer);
+        return holderOf(transfer.movements().get(0).account()).transfer(transfer, groups);
     }
 
     /** Tries every group even if one fails, since a halt must reach those that it can. Then send it again. */

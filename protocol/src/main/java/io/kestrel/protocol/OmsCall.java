@@ -10,9 +10,20 @@ public sealed interface OmsCall {
     /**
      * An operator's change, answered with {@link OmsReply.Done}. It needs an admin key, and {@code by} must be that
      * key's identity, which goes into the audit trail.
+     *
+     * @param payer for a transfer without movements, which clears a key: the group that is to pay under that key
+     * @param clearedBy for a transfer with movements: the groups that have cleared its key, which must be all the others
      */
     @Tag(1)
-    record Admin(Identity by, OmsChange change) implements OmsCall {}
+    record Admin(
+            Identity by,
+            OmsChange change,
+            @Since(3) int payer,
+            @Since(3) List<Integer> clearedBy) implements OmsCall {
+        public Admin(Identity by, OmsChange change) {
+            this(by, change, 0, List.of());
+        }
+    }
 
     /** From a node. Matching group 0 stands for this group's own streams, and so for every instrument. */
     @Tag(2)
@@ -31,9 +42,18 @@ public sealed interface OmsCall {
      *
      * @param stateBytes what this group's smallest member can give to its state
      * @param matchingOrders this group's part of the orders that the smallest matching node has room for
+     * @param omsGroups how many order-management groups the cluster's file has; zero before the third rules
      */
     @Tag(40)
-    record SetMemory(long stateBytes, long matchingOrders, int matchingGroups) implements OmsCall {}
+    record SetMemory(
+            long stateBytes,
+            long matchingOrders,
+            int matchingGroups,
+            @Since(3) int omsGroups) implements OmsCall {
+        public SetMemory(long stateBytes, long matchingOrders, int matchingGroups) {
+            this(stateBytes, matchingOrders, matchingGroups, 0);
+        }
+    }
 
     /**
      * From any reader: writes a {@link Change.Closed}, if the group's time is near the reader's. Answered with {@link

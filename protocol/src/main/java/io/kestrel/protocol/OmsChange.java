@@ -15,7 +15,7 @@ public sealed interface OmsChange {
     /**
      * Deposits and withdrawals, applied in order under one idempotency key of 1 to 128 characters. Sending a key again
      * gives the first reply, a refusal too, or an error if the movements differ. Once that reply has had to make room,
-     * the key is refused.
+     * the key is refused. With several order-management groups it must be sent with {@code OmsClient.transfer}.
      *
      * @param issuedMs the Unix time at which the key was made, the same in every resend, or zero. Without it a new key
      *     can be mistaken for an old one, once the group has had many millions

@@ -80,8 +80,7 @@ public final class AccessBenchmark {
     private Wire connect(Interface way, IntConsumer accepted) throws IOException {
         int account = ++usedAccounts;
         cluster.venue()
-                .holderOf(account)
-                .change(new OmsChange.Transfer(
+                .transfer(new OmsChange.Transfer(
                         "access-" + account, List.of(new OmsChange.Movement(account, 0, 1L << 40))));
         NodeConfig gateway = cluster.config()
                 .node(cluster.config().members(NodeConfig.GATEWAY).get(0).name());

@@ -66,8 +66,7 @@ final class Bystander implements Drill {
     public void play(Rig rig) throws IOException {
         rig.cluster
                 .venue()
-                .holderOf(account)
-                .change(new OmsChange.Transfer("greed", List.of(new OmsChange.Movement(account, 0, 1L << 40))));
+                .transfer(new OmsChange.Transfer("greed", List.of(new OmsChange.Movement(account, 0, 1L << 40))));
         // The nodes compile what both kinds of client need of them.
         besideGreed(rig);
         rig.idle(spell);

@@ -92,11 +92,12 @@ final class BackOffice {
     }
 
     /** Deposits can outrun the ledgers until the venue refuses them. A refusal uses up its key, so each attempt has its own. */
-    private static void transfer(OmsClient group, String key, List<OmsChange.Movement> movements) throws IOException {
+    private void transfer(OmsClient group, String key, List<OmsChange.Movement> movements) throws IOException {
         int[] attempts = {0};
         boolean done = Await.until(Load.PATIENCE, () -> {
             try {
-                group.change(new OmsChange.Transfer(attempts[0]++ == 0 ? key : key + "-" + attempts[0], movements));
+                group.transfer(
+                        new OmsChange.Transfer(attempts[0]++ == 0 ? key : key + "-" + attempts[0], movements), groups);
                 return true;
             } catch (KestrelException e) {
                 if (String.valueOf(e.getMessage()).contains(OmsChange.Transfer.OVERLOADED)) {

@@ -52,7 +52,10 @@ final class Floor {
     }
 
     OmsReply change(int group, OmsChange change) {
-        return command(group, new OmsCall.Admin(ADMIN, change));
+        return command(
+                group,
+                new OmsCall.Admin(
+                        ADMIN, change, 0, IntStream.range(1, group).boxed().toList()));
     }
 
     OmsReply command(int group, OmsCall call) {

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,10 @@ public final class Operator {
     }
 
     void change(int omsGroup, OmsChange change) {
-        callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change), OmsReply.class, reply -> {
+        // No scenario reuses a transfer's key by mistake, so the other groups are named without being asked.
+        List<Integer> groups =
+                IntStream.rangeClosed(1, config.groups("oms")).boxed().toList();
+        callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change, 0, groups), OmsReply.class, reply -> {
             if (change instanceof Transfer transfer
                     && reply instanceof OmsReply.Failed failed
                     && failed.cause().contains(Transfer.OVERLOADED)) {

@@ -1,0 +1,39 @@
+package io.kestrel.oms;
+
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import java.util.List;
+
+/**
+ * The venue's order-management groups, as far as this one knows them. Its own number proves the lower ones, and that alone
+ * keeps two groups from paying one key: the higher must first reserve it in the lower. The higher ones, of which the leader
+ * tells, matter for the keys that they paid before the third rules.
+ */
+final class PeerGroups {
+    private final LongArray count;
+
+    PeerGroups(Memory memory) {
+        count = memory.array(1);
+    }
+
+    /** Zero until a leader has said. */
+    int count() {
+        return (int) count.get(0);
+    }
+
+    void setCount(int groups) {
+        count.set(0, groups);
+    }
+
+    void requireAllOthers(int own, List<Integer> clearedBy) {
+        int groups = Math.max(own, count());
+        for (int other = 1; other <= groups; other++) {
+            if (other != own && !clearedBy.contains(other)) {
+                throw new RefusedException(
+                        "oms-" + other + " has not cleared this key, and a key is paid once in the whole "
+                                + "venue; send the same transfer with this release's deposit or withdraw, Venue.transfer or "
+                                + "OmsClient.transfer, given every order-management group");
+            }
+        }
+    }
+}
