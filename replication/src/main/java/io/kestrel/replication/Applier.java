@@ -121,7 +121,7 @@ final class Applier {
 
     /** Whether the machine holds just what has been delivered, and the loop can read it without waiting. */
     boolean isAtRest() {
-        return !lent && worker.isIdle();
+        return !lent;
     }
 
     /** Delivers a stretch that the worker has finished. */
@@ -144,9 +144,6 @@ final class Applier {
             return false;
         }
         if (!paused && log.entry(appliedIndex + 1).type() != Entry.COMMAND) {
-            if (!worker.isIdle()) {
-                return false;
-            }
             check(log.entry(++appliedIndex));
             return hasWork();
         }
@@ -155,7 +152,7 @@ final class Applier {
                 ? log.sliceAfter(appliedIndex, commitIndex, mostBytes).entries()
                 : NOTHING;
         stretch.plan(appliedIndex, timeMs, entries);
-        lent = paused || !worker.isIdle() || committedBacklogNs() >= worker.handOffNs();
+        lent = paused || committedBacklogNs() >= worker.handOffNs();
         if (lent) {
             worker.run(stretch, () -> {});
             return false;
