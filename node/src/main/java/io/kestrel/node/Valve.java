@@ -64,8 +64,8 @@ final class Valve {
 
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     private boolean isBacklogged(OmsMachine oms) {
-        for (int group : matchingGroups) {
-            if (oms.awaitingReceipt(group) < BACKLOG_ORDERS) {
+        for (int i = 0; i < matchingGroups.size(); i++) {
+            if (oms.awaitingReceipt(matchingGroups.get(i)) < BACKLOG_ORDERS) {
                 return false;
             }
         }

@@ -26,6 +26,9 @@ final class Leader implements Role {
     private final long firstIndex;
 
     private final long startNs;
+    /** The same as an array, since every turn goes through them several times, and an iterator would be garbage. */
+    private Progress[] each = {};
+
     private long round = 1;
     private long nextHeartbeatNs;
     private long checkIndex;
@@ -137,7 +140,7 @@ final class Leader implements Role {
     @Override
     public void forward(long nowNs) {
         sending = false;
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             sending |= follower.sendEntries(round, nowNs);
         }
     }
@@ -209,7 +212,7 @@ final class Leader implements Role {
     /** The index after which some live follower still needs the log. */
     long neededAfter(long nowNs) {
         long needed = Long.MAX_VALUE;
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             if (nowNs - follower.heardNs < replica.settings.stuckDiskNs() * 4) {
                 needed = Math.min(needed, follower.neededAfter());
             }
@@ -245,7 +248,7 @@ final class Leader implements Role {
 
     void measure(Readings out) {
         out.add(Metric.QUEUE_ITEMS, "confirmations", confirmations.size());
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             out.add(Metric.FOLLOWER_LAG_BYTES, follower.name, log.bytesAfter(follower.syncedIndex));
         }
     }
@@ -254,14 +257,14 @@ final class Leader implements Role {
         long before = replica.applier.commitIndex();
         long own = replica.store.isAdmitted() ? replica.store.syncedIndex() : 0;
         long best = Math.max(before, syncedByMajority(own, own));
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             if (follower.syncedIndex > best) {
                 best = Math.max(best, syncedByMajority(follower.syncedIndex, own));
             }
         }
         if (best > before && best >= firstIndex) {
             replica.applier.commit(best);
-            for (Progress follower : followers.values()) {
+            for (Progress follower : each) {
                 follower.spare = follower.syncedIndex < best;
             }
             if (before < firstIndex) {
@@ -273,7 +276,7 @@ final class Leader implements Role {
 
     private long syncedByMajority(long index, long own) {
         int holders = own >= index ? 1 : 0;
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             if (follower.standing.admitted() && follower.syncedIndex >= index) {
                 holders++;
             }
@@ -283,7 +286,7 @@ final class Leader implements Role {
 
     private boolean hasMajority(Predicate<Progress> agrees) {
         int count = 1;
-        for (Progress follower : followers.values()) {
+        for (Progress follower : each) {
             count += agrees.test(follower) ? 1 : 0;
         }
         return count >= replica.membership.majority();
@@ -297,6 +300,7 @@ final class Leader implements Role {
                 followers.computeIfAbsent(member.name(), name -> new Progress(replica, name, log.lastIndex(), startNs));
             }
         }
+        each = followers.values().toArray(Progress[]::new);
         return noteCheck(append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members))));
     }
 
