@@ -17,10 +17,16 @@ def entries(lines):
     return listed
 
 
+def taker_made(checks, fill):
+    _, side, *_, buyer, seller = checks.matcher.fills[fill.stamp.trade_id]
+    taker = buyer if side == "buy" else seller
+    return checks.record.accounts[taker.account].created[taker.number - 1]
+
+
 def in_applied_order(checks):
     """8  A statement lists entries in the order in which order management applied them"""
     record, placed = checks.record, 0
-    first_sent = {transfer.key: transfer.started for transfer in reversed(record.transfers)}
+    first = {transfer.key: transfer for transfer in reversed(record.transfers)}
     for (account, asset), rows in entries(record.statements).items():
         if account not in record.accounts:
             continue
@@ -47,8 +53,10 @@ def in_applied_order(checks):
                 continue
             require(latest[place] <= after_trade[row[5]] < earliest[place],
                     "a transfer is not where the changes stream puts it among the trades", row)
-            require(place == len(fills) or seen[fills[place].number] > first_sent[row[5]],
+            require(place == len(fills) or seen[fills[place].number] > first[row[5]].started,
                     "a transfer is listed before a fill that was reported before the transfer was sent", row)
+            require(place == 0 or taker_made(checks, fills[place - 1]) < first[row[5]].ended,
+                    "a transfer is listed after a fill whose order was made after the transfer was answered", row)
             placed += 1
     require(placed, "no statement had a transfer")
     return f"every fill in the order of its account's reports, and {placed} transfers in their places among them"
