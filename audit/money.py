@@ -99,6 +99,7 @@ def transfers_once(checks):
     keys = {transfer.key for transfer in record.transfers}
     paid = Counter(key for key, *_ in published)
     require(max(paid.values()) == 1, "one ID was paid twice", paid.most_common(1))
+    require(all(rival.key in keys for rival in record.rivals), "two transfers raced for an ID, and both lost")
     own = {transfer[:4] for transfer in record.transfers}
     require(record.rivals and not any(rival[:4] in own for rival in record.rivals),
             "a repeat was taken for another transfer, or no ID was given to two")
