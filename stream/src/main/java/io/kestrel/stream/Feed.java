@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Feed {
     private static final int BLOCK_BYTES = 128 << 10;
 
+    /** Each becomes an entry in order management's log, which new orders wait behind at every stage. */
+    private static final int EXCERPT_BYTES = 16 << 10;
+
     private final NodeMessage.Subscribe request;
     private final MessageBuffer buffer;
     private final Consumer<NodeMessage> reader;
@@ -115,7 +118,7 @@ public final class Feed {
             end(NodeMessage.Absence.TRIMMED);
             return false;
         }
-        Block block = hasRoom() ? cursor.next(request.lastId(), BLOCK_BYTES) : null;
+        Block block = hasRoom() ? cursor.next(request.lastId(), picked == null ? BLOCK_BYTES : EXCERPT_BYTES) : null;
         sentId = cursor.id();
         if (block != null && picked != null) {
             reader.accept(new NodeMessage.Picked(request.subscription(), pick(block)));

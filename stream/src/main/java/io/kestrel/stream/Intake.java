@@ -4,6 +4,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,13 +17,17 @@ public final class Intake {
     private static final long FAILED_RETRY_NS = 1_000_000_000;
     private static final long COMMIT_NS = 200_000_000;
 
+    private record Unsent(Excerpt excerpt, int windowBytes) {}
+
     private final Platform platform;
     private final String stream;
+    private final String receipts;
     private final int omsGroup;
     private final Writer picked = new Writer();
     private final Source source;
     private final Host host;
     private final Proposer proposer;
+    private final RefillPace pace;
     private boolean leading;
     private @Nullable Reading reading;
     private long retryNs;
@@ -36,6 +41,8 @@ public final class Intake {
         this.source = source;
         this.host = host;
         this.proposer = proposer;
+        this.receipts = Streams.receipts(Streams.source(stream), omsGroup);
+        this.pace = new RefillPace(platform.nanoTime());
     }
 
     public void lead(boolean nowLeading) {
@@ -66,13 +73,14 @@ public final class Intake {
         if (leading && nowNs - nextCommitNs >= 0) {
             nextCommitNs = nowNs + COMMIT_NS;
             source.commit(Math.min(host.inlet(stream).tail().id(), heldId()));
+            pace.noteReceipts(host.inlet(receipts).tail().id(), nowNs);
         }
         source.poll(nowNs);
     }
 
     /**
-     * Proposes what has been read in this turn. A receipt and its relayed results are often read together, in either
-     * order, and the receipt must be first in the log.
+     * Proposes what has been read, as far as the pace allows. A receipt and its relayed results are often read together,
+     * in either order, and the receipt must be first in the log.
      */
     public void flush() {
         if (reading != null) {
@@ -100,22 +108,25 @@ public final class Intake {
     }
 
     private final class Reading implements Source.Sink {
-        private final Deque<Excerpt> unsent = new ArrayDeque<>();
+        /** The source's window bounds it. */
+        private final Deque<Unsent> unsent = new ArrayDeque<>();
+
         private boolean refused;
         private boolean incomplete;
-        private int unapplied;
+        /** An empty excerpt counts too. */
+        private int unappliedBytes;
+
         private long heldId;
 
         @Override
         public void onBlock(Block block) {
-            propose(Excerpt.of(block, omsGroup, picked), block.messages().capacity());
+            keep(Excerpt.of(block, omsGroup, picked), block.messages().capacity());
+            proposeUnsent();
         }
 
         @Override
         public void onExcerpt(Excerpt excerpt) {
-            DirectBuffer copy = Writer.copyOf(excerpt.messages());
-            unsent.addLast(
-                    new Excerpt(excerpt.after(), excerpt.last(), excerpt.lastPickedId(), excerpt.checksum(), copy));
+            keep(excerpt, excerpt.windowBytes());
         }
 
         @Override
@@ -124,35 +135,45 @@ public final class Intake {
         }
 
         void proposeUnsent() {
-            for (Excerpt next = unsent.poll(); next != null; next = unsent.poll()) {
-                propose(next, next.windowBytes());
+            while (!unsent.isEmpty() && pace.hasRoom(unappliedBytes, platform.nanoTime())) {
+                Unsent next = unsent.removeFirst();
+                pace.onPassed(next.excerpt, platform.nanoTime());
+                propose(next.excerpt, next.windowBytes);
             }
+        }
+
+        private void keep(Excerpt read, int windowBytes) {
+            DirectBuffer copy = Writer.copyOf(read.messages());
+            unsent.addLast(new Unsent(
+                    new Excerpt(read.after(), read.last(), read.lastPickedId(), read.checksum(), copy), windowBytes));
         }
 
         private void propose(Excerpt excerpt, int bytes) {
             if (refused) {
                 return;
             }
-            unapplied++;
+            int excerptBytes = excerpt.windowBytes();
+            unappliedBytes += excerptBytes;
             long lastId = excerpt.last().id();
-            proposer.propose(new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, lastId, bytes));
+            proposer.propose(
+                    new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, lastId, excerptBytes, bytes));
         }
 
         /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */
-        private void onApplied(Applied applied, long lastId, int bytes) {
+        private void onApplied(Applied applied, long lastId, int excerptBytes, int bytes) {
             if (applied.refusal() == null) {
                 proposer.time(stream, lastId);
             }
-            unapplied--;
+            unappliedBytes -= excerptBytes;
             refused |= applied.refusal() != null;
             incomplete |= applied.refusal() == NodeMessage.Refusal.INCOMPLETE;
             if (this.equals(reading) && !refused) {
                 trouble = "";
                 source.credit(bytes);
-            } else if (this.equals(reading) && unapplied == 0 && incomplete) {
+            } else if (this.equals(reading) && unappliedBytes == 0 && incomplete) {
                 onFailure("a result for this group is missing after ID "
                         + host.inlet(stream).tail().id());
-            } else if (this.equals(reading) && unapplied == 0) {
+            } else if (this.equals(reading) && unappliedBytes == 0) {
                 restart(RETRY_NS);
             }
         }
