@@ -42,6 +42,7 @@ final class BinaryConnection implements TraderPort {
     private @Nullable Pulse pulse;
     private boolean paused;
     private boolean reassuring;
+    private boolean lastWasLate;
     private boolean closed;
 
     BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link) {
@@ -86,6 +87,17 @@ final class BinaryConnection implements TraderPort {
 
     @Override
     public void sendReport(long streamId, Reader report) {
+        send(frameOf(streamId, report));
+    }
+
+    /** It may wait, at most until the next heartbeat takes it along. */
+    @Override
+    public void sendLateReport(long streamId, Reader report) {
+        lastWasLate = true;
+        link.sendUnhurried(frameOf(streamId, report).view());
+    }
+
+    private Writer frameOf(long streamId, Reader report) {
         Writer frame = reportsFrame(streamId);
         if (version > 1) {
             frame.u8(report.remaining()).bytes(report.buffer(), report.position(), report.remaining());
@@ -94,7 +106,7 @@ final class BinaryConnection implements TraderPort {
             FirstVersion.of(scratch.report.read(copy)).write(frame.beginMessage());
             frame.endMessage();
         }
-        send(frame);
+        return frame;
     }
 
     @Override
@@ -176,7 +188,7 @@ final class BinaryConnection implements TraderPort {
     }
 
     private void beat(Session of) {
-        if (link.queuedBytes() == 0) {
+        if (link.queuedBytes() == 0 || lastWasLate) {
             send(reportsFrame(of.streamId()));
         }
     }
@@ -189,6 +201,7 @@ final class BinaryConnection implements TraderPort {
         if (pulse != null) {
             pulse.sent();
         }
+        lastWasLate = false;
         link.send(frame.view());
     }
 }

@@ -16,6 +16,11 @@ public interface Link {
         send(frame, 0, frame.capacity());
     }
 
+    /** The same for a frame that may wait for the link's next one while other links have frames to write. */
+    default void sendUnhurried(DirectBuffer frame) {
+        send(frame);
+    }
+
     /** Bytes that the operating system has not yet taken. Senders bound this; the link does not. */
     long queuedBytes();
 

@@ -146,7 +146,11 @@ final class Delivery {
             return false;
         }
         sentReport++;
-        port.sendReport(report.id(), report.bytes());
+        if (report.isLate()) {
+            port.sendLateReport(report.id(), report.bytes());
+        } else {
+            port.sendReport(report.id(), report.bytes());
+        }
         return true;
     }
 

@@ -6,6 +6,8 @@ import io.kestrel.protocol.Report;
 
 /** Steps through the reports that were picked for this loop's accounts. */
 final class ReportReader {
+    private static final long LATE_MS = 500;
+
     private final Reader block = new Reader();
     private final Reader message = new Reader();
     private final Report report = new Report();
@@ -13,6 +15,7 @@ final class ReportReader {
     private int account;
     private int start;
     private int length;
+    private long answerTimeMs;
 
     void wrap(Excerpt reports) {
         block.wrap(reports.messages());
@@ -44,6 +47,14 @@ final class ReportReader {
     }
 
     Report decode() {
-        return report.read(bytes());
+        if (report.read(bytes()).kind == Report.Kind.ACCEPTED) {
+            answerTimeMs = report.timeMs;
+        }
+        return report;
+    }
+
+    /** Whether the report last decoded is an execution that happened well before the answers around it. */
+    boolean isLate() {
+        return answerTimeMs - report.timeMs > LATE_MS && report.kind != Report.Kind.REFUSED;
     }
 }

@@ -26,6 +26,11 @@ public interface TraderPort {
      */
     void sendReport(long streamId, Reader report);
 
+    /** The same for an execution from a backlog, which need not hold up other traders' answers. */
+    default void sendLateReport(long streamId, Reader report) {
+        sendReport(streamId, report);
+    }
+
     /** Sends a notice of lost reports or a part of a snapshot. */
     void send(TraderMessage message);
 

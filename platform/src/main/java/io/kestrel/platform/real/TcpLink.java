@@ -48,6 +48,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private boolean open;
     private boolean closed;
     private boolean dirty;
+    private boolean unhurried;
 
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
 
@@ -98,6 +99,19 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         } else if (open) {
             write(frame, offset, length);
         }
+    }
+
+    @Override
+    public void sendUnhurried(DirectBuffer frame) {
+        if (dirty || !open || frame.capacity() > MAX_FRAME_BYTES) {
+            send(frame);
+            return;
+        }
+        if (!unhurried) {
+            network.markUnhurried(this);
+            unhurried = true;
+        }
+        requireNonNull(wire).queue.addFrame(frame, 0, frame.capacity());
     }
 
     @Override
@@ -159,6 +173,11 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
 
     void flush() {
         dirty = false;
+        requireNonNull(wire).flush();
+    }
+
+    void flushUnhurried() {
+        unhurried = false;
         requireNonNull(wire).flush();
     }
 

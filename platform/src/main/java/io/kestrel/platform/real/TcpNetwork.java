@@ -31,6 +31,7 @@ final class TcpNetwork implements Network {
     private final EventLoop.Host host;
     private final ArrayDeque<TcpLink> dirtyDialled = new ArrayDeque<>();
     private final ArrayDeque<TcpLink> dirtyAccepted = new ArrayDeque<>();
+    private final ArrayDeque<TcpLink> unhurried = new ArrayDeque<>();
     private final Scratch scratch = new Scratch();
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
@@ -115,6 +116,11 @@ final class TcpNetwork implements Network {
         (link.isDialled() ? dirtyDialled : dirtyAccepted).add(link);
     }
 
+    void markUnhurried(TcpLink link) {
+        requireLoop();
+        unhurried.add(link);
+    }
+
     /**
      * Work goes onward by the links that this loop dialled, so those are written first. Its callers are written a few at
      * a time, so that answering thousands does not hold up their next requests. Returns whether any are left.
@@ -128,15 +134,29 @@ final class TcpNetwork implements Network {
                 left--) {
             dirtyAccepted.remove().flush();
         }
-        return !dirtyAccepted.isEmpty();
+        // A few go in every turn, so that a loop with no time to spare still gets round to them all.
+        for (int left = all ? Integer.MAX_VALUE : 1 + unhurried.size() / 1024;
+                left > 0 && !unhurried.isEmpty();
+                left--) {
+            unhurried.remove().flushUnhurried();
+        }
+        return hasUnwritten();
     }
 
     /** Writes more of the callers, until a time. Returns whether any are left. */
     boolean flushUntil(long deadlineNs) {
-        while (!dirtyAccepted.isEmpty() && loop.nanoTime() - deadlineNs < 0) {
-            dirtyAccepted.remove().flush();
+        while (hasUnwritten() && loop.nanoTime() - deadlineNs < 0) {
+            if (dirtyAccepted.isEmpty()) {
+                unhurried.remove().flushUnhurried();
+            } else {
+                dirtyAccepted.remove().flush();
+            }
         }
-        return !dirtyAccepted.isEmpty();
+        return hasUnwritten();
+    }
+
+    private boolean hasUnwritten() {
+        return !dirtyAccepted.isEmpty() || !unhurried.isEmpty();
     }
 
     /** Netty closes the sockets when its loop shuts down. */

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,32 @@ class LinkTest {
         frames.forEach(frame -> assertThat(server.awaitFrame()).isEqualTo(frame));
         assertThat(server.awaitClose()).startsWith("closed by 127.0.0.1");
         assertThat(client.awaitClose()).isEqualTo("closed by this end");
+    }
+
+    @Test
+    void unhurriedFramesGoAfterOtherLinksFramesAndInOrderWithTheirOwn() throws Exception {
+        Recorder server = net.listen();
+        List<Recorder> clients = new ArrayList<>();
+        List<Link> links = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            clients.add(net.connect(TRADER));
+            links.add(server.awaitOpen());
+        }
+        Link last = links.get(19);
+        CompletableFuture<Long> overtaken = new CompletableFuture<>();
+
+        net.server.execute(() -> {
+            links.forEach(link -> link.sendUnhurried(new UnsafeBuffer(new byte[] {1})));
+            last.send(new UnsafeBuffer(new byte[] {2}));
+            net.server.add(nowNs -> last.queuedBytes() == 0
+                    && overtaken.complete(links.stream()
+                            .filter(link -> link.queuedBytes() > 0)
+                            .count()));
+        });
+
+        assertThat(overtaken.get(30, TimeUnit.SECONDS)).isGreaterThan(15);
+        clients.forEach(client -> assertThat(client.awaitFrame()).containsExactly(1));
+        assertThat(clients.get(19).awaitFrame()).containsExactly(2);
     }
 
     @Test

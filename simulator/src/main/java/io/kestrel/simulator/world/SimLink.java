@@ -34,6 +34,7 @@ public final class SimLink implements Link {
     private final Wire in;
     private final List<byte[]> unflushed = new ArrayList<>();
     private long unflushedBytes;
+    private long unhurriedFrames;
     private State state = State.CONNECTING;
     private @Nullable SimLink peer;
     private boolean owesReset;
@@ -115,6 +116,17 @@ public final class SimLink implements Link {
             unflushed.add(copy);
             unflushedBytes += length;
         }
+    }
+
+    /** A simulated loop has time for every link in every turn, so such a frame is only counted. */
+    @Override
+    public void sendUnhurried(DirectBuffer frame) {
+        unhurriedFrames++;
+        send(frame);
+    }
+
+    public long unhurriedFrames() {
+        return unhurriedFrames;
     }
 
     @Override
