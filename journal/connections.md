@@ -95,7 +95,7 @@ loss, and counting only the time in which no socket was unread would cover only 
 dead connection among busy ones is left to the heartbeats, which take 3 to 3.5 s.
 
 Two lesser causes remain. A restarted member listens only after about 5 s, once its JVM has started and its snapshot is
-read, and until then a second loss leaves no majority. And new orders queue behind a refill, for 1 to 3 s.
+read, and until then a second loss leaves no majority. And new orders queued behind a refill for 1 to 3 s, until it was [paced](backlogs.md).
 
 ## 40,000 reconnects
 

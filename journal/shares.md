@@ -39,7 +39,7 @@ The backlogs already took fair turns, but only once the 512 KiB window was full,
 trader may now have two rounds of 8 KiB there. In `GatewayTest`, a light trader's order beside a flood is matched 1,837th;
 the test's old bound was 60,000. The price is that one account's rate is tied to the time of a commit: the greedy
 account in the drill placed 3.1 million orders in 8 s on a busy machine. A lone account could be given more, but a gateway
-cannot see the bystanders on other gateways.
+cannot see the bystanders on other gateways. Rounds have since been made to [grow with long round trips](backlogs.md#busy-traders).
 
 Refusing a flood does not stop it, because each refusal is a report that pushes out somebody's fill. So an account whose
 requests lead to nothing is read more slowly. Offered 400,000 invalid or repeated orders in 10 s, the simulated venue wrote
