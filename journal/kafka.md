@@ -128,6 +128,17 @@ Single runs on warm brokers, p99 in ms, against 21.1 unchanged:
 
 Neither was kept. What did matter was the brokers' own warm-up, and it helped 0.1.0 as much.
 
+## A process's first fence
+
+After every process was killed, at a load average of 90 on 32 cores, first fences took 5.0 to 5.2 s, and later ones 0.8 to 1.5 s.
+We guessed that the client started only at the election. It starts on every replica, but the election came 2 to 4 s after the start,
+before the client was ready. Samples of the publishing thread put three quarters of a first fence in loading some 3,000 classes, one part after
+another, and up to a tenth in a follower's look at every broker's settings, behind which the fence queued.
+
+Now the parts load side by side, from before the snapshot is read, and the trimming thread looks at the settings. A fence asked for as
+a fresh process starts took a median of 1.83 s before (1.69 to 2.30) and 1.51 s after (1.36 to 1.69), in seven alternating runs each. The machine was
+busy, at a load of about 70, and the whole fault was not run again. The work is no smaller, so a host with no core to spare gains little.
+
 ## Other decisions
 
 - **The last record of a batch carries the epoch.** A quorum round cannot stop a cluster from before a restore, which has a

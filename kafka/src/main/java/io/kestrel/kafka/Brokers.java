@@ -11,8 +11,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Makes Kafka's clients, which start from the brokers on the {@link Roster}. That can block on DNS, or fail, so it is never done on a loop. */
 final class Brokers implements AutoCloseable {
@@ -28,6 +30,18 @@ final class Brokers implements AutoCloseable {
 
     KafkaSettings settings() {
         return settings;
+    }
+
+    /**
+     * Never waits for Kafka. A process's first call needs thousands of classes, in three parts that it would load one after
+     * another: the roster's connections, the protocol's messages and the admin client. This loads them side by side.
+     */
+    void warmUp() {
+        // Threads that race to set up logging make it print a warning.
+        LoggerFactory.getILoggerFactory();
+        inAdvance("roster", this::edition);
+        inAdvance("protocol", ApiKeys::values);
+        inAdvance("admin", () -> Admin.create(settings.forAdmin()).close(Duration.ZERO));
     }
 
     /** Changes when Kafka drops a broker. Whatever was connected under an earlier edition must be replaced. */
@@ -85,6 +99,17 @@ final class Brokers implements AutoCloseable {
         if (admin != null) {
             admin.close(Duration.ZERO);
         }
+    }
+
+    private static void inAdvance(String name, Runnable work) {
+        Runnable once = () -> {
+            try {
+                work.run();
+            } catch (KafkaException e) {
+                // Whoever needs the client meets the same failure, reports it and tries again.
+            }
+        };
+        daemon("warm-" + name, once).start();
     }
 
     private synchronized Roster roster() {

@@ -17,12 +17,13 @@ public final class KafkaEndpoints implements BusAccess, AutoCloseable {
     private final Executor loop;
     private final Background background;
 
-    /** Callbacks and {@code log} run on the loop. */
+    /** Starts to connect, while the node has yet to read its snapshot. Callbacks and {@code log} run on the loop. */
     public KafkaEndpoints(KafkaSettings settings, Duration trimMargin, Executor loop, Consumer<String> log) {
         this.brokers = new Brokers(settings);
         this.trimMargin = trimMargin;
         this.loop = loop;
         this.background = new Background(brokers, loop, log);
+        brokers.warmUp();
     }
 
     @Override

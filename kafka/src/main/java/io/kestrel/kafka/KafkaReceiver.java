@@ -33,6 +33,7 @@ final class KafkaReceiver implements Receiver {
     private volatile @Nullable Publication current;
     private @Nullable Publication latest;
     private long standByMs;
+    private long inspectNs = System.nanoTime();
 
     KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
         this.brokers = brokers;
@@ -105,7 +106,6 @@ final class KafkaReceiver implements Receiver {
         if (session == null) {
             standByMs = SESSION_GAP_MS;
             writer.standBy();
-            keeper.inspect();
             standByMs = STAND_BY_MS;
             return;
         }
@@ -130,6 +130,10 @@ final class KafkaReceiver implements Receiver {
             } catch (KestrelException e) {
                 session.fail(brokers.explain(e));
             }
+        } else if (session == null && System.nanoTime() - inspectNs >= 0) {
+            // It asks every broker, so on the publishing thread a fence would wait for the slowest.
+            keeper.inspect();
+            inspectNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STAND_BY_MS);
         }
     }
 }

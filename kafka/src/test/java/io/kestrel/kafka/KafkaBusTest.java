@@ -142,6 +142,8 @@ class KafkaBusTest extends KafkaScenario {
 
         await(() -> leader.notes().toString().contains("could lose a consumer's name"), leader.notes()::toString);
         assertThat(leader.notes()).anyMatch(note -> note.contains("nothing more of trades-1 is trimmed"));
+        Leader follower = node(1, 1);
+        await(() -> follower.notes().equals(leader.notes()), follower.notes()::toString);
         publish(leader, 20);
         bus.prepare(TIMEOUT);
         try (var brokers = new Brokers(settings)) {
