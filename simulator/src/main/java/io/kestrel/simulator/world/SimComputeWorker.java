@@ -8,10 +8,12 @@ import java.util.function.Consumer;
 
 /**
  * A process's second thread. The seed decides which jobs are handed to it, and when each starts. A job runs at one
- * instant, and the worker is then busy for as long as the job took by the process's clock.
+ * instant, and the worker stays busy for a while, in which the loop must not look at what the job has changed.
  */
 final class SimComputeWorker implements ComputeWorker {
     private static final long LONGEST_WAKE_UP_NS = 150 * World.MICROS;
+
+    private static final long LONGEST_JOB_NS = 200 * World.MICROS;
 
     private final World world;
     private final SimProcess process;
@@ -52,7 +54,9 @@ final class SimComputeWorker implements ComputeWorker {
             while (!jobs.isEmpty()) {
                 runNext();
             }
-            process.spend(Math.max(0, busyUntilNs - world.nowNs()));
+            if (process.host().stepNs() > 0) {
+                process.spend(Math.max(0, busyUntilNs - world.nowNs()));
+            }
             busyUntilNs = world.nowNs();
         }
     }
@@ -82,6 +86,8 @@ final class SimComputeWorker implements ComputeWorker {
     }
 
     private void runNext() {
-        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + process.runAside(jobs.remove());
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs())
+                + process.runAside(jobs.remove())
+                + process.random().nextLong(LONGEST_JOB_NS);
     }
 }
