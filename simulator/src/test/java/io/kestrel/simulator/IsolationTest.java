@@ -39,7 +39,8 @@ class IsolationTest {
         Replica bus = scenario.awaitLeader("bus-2");
         scenario.trade(50);
         scenario.peersOf(bus).forEach(follower -> follower.host().pause());
-        scenario.exchange.traders().send(200);
+        // Only one in some fifty makes a trade of oms-1 in matching-2.
+        scenario.exchange.traders().send(2_000);
 
         scenario.exchange.await(
                 "a trade waits for its result",

@@ -93,7 +93,7 @@ enum PlantedBug {
             "stream/MessageBuffer",
             "files.write(trimNote);",
             "",
-            () -> new StreamTest().aTrimAfterTheSnapshotIsRememberedAcrossARestart()),
+            () -> new StreamTest().aTrimAfterTheSnapshotIsRememberedAcrossARestart(10)),
     LINK_TO_THE_OLD_LEADER_KEPT(
             "protocol/GroupLink",
             "leader.close();",

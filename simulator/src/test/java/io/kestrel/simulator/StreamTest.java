@@ -171,8 +171,10 @@ class StreamTest {
         assertThat(scenario.sentBy(node)).hasAtLeastOneElementOfType(NodeMessage.Messages.class);
     }
 
-    @Test
-    void aTrimAfterTheSnapshotIsRememberedAcrossARestart() {
+    /** Soon after a trim, no check entry tells a restarted node to replay it. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1_000})
+    void aTrimAfterTheSnapshotIsRememberedAcrossARestart(int crashesAfterMs) {
         var scenario = new Scenario(3);
         Replica leader = scenario.awaitLeader("matching-1");
         Replica behind = scenario.peersOf(leader).get(0);
@@ -183,7 +185,7 @@ class StreamTest {
         scenario.exchange.await(
                 "the results are trimmed",
                 () -> scenario.output(leader, RESULTS).heldBytes() == 0);
-        scenario.waitSeconds(1);
+        scenario.world.runFor(crashesAfterMs * World.MILLIS);
 
         // Both followers now need that snapshot, and nothing can commit until one of them has installed it.
         scenario.replaceDisk(scenario.peersOf(leader).get(1), SimDisk.Backup.EMPTY);
