@@ -88,16 +88,17 @@ Cells are the worst wait in ms. The simulation is seeded, so each has one run.
 | As it was | 7,272 | 21,614; 670; 667 | 18 |
 | A round is a quarter of what is in the window | 7,272 | 20,855; 670; 671 | 19 |
 | A round is 1 MB for each second of round trip | 527 | 20,855; 670; 671 | 58 |
-| The same with 0.5 MB | 527 | 20,855; 670; 671 | 18 |
+| **The same with 0.5 MB** | 527 | 20,855; 670; 671 | 18 |
 | A turn is an eighth of the backlog | 7,272 | 14,504; 2,975; 1,105 | 18 |
 | That, and a quarter of the window | 7,272 | 5,429; 4,246; 1,218 | 19 |
 | That, and 1 MB | 527 | 5,454; 4,210; 1,211 | 58 |
-| **That, and 0.5 MB** | 527 | 5,464; 4,161; 1,229 | 18 |
+| That, and 0.5 MB (d2ea435) | 527 | 5,464; 4,161; 1,229 | 18 |
 
 We first blamed the rounds alone, and larger ones changed almost nothing in the overload. Serving in order of arrival was not
 built, since one flood would then delay everybody.
 
-The gateway cannot tell a busy trader from a flood. On a leader that 500 light traders already fill, a flood now gets 26% of
-its loop where it got 5%, and after 10 s they wait 2.4 s where they waited 0.55. An account that has used up its share keeps
-rounds of 8 KiB. FIX and WebSocket traders get the larger rounds, but are not read further ahead, because a waiting FIX
-order takes 640 bytes of its session's memory. So an overload still falls on the busiest of them.
+We first chose the last row, and took it back. The gateway cannot tell a busy trader from a flood. On a leader that 500 light
+traders already fill, a flood got 26% of its loop where equal turns give it 5%, and after 10 s they waited 2.4 s instead of 0.55.
+The promise that no key takes more than its share forbids that. So rounds grow with the round trip, turns stay equal, and a
+lasting overload still falls on the busiest traders. With equal turns alone the others still waited over a second, because
+the flood's larger rounds filled the window. So a round grows only while the window is under a quarter full, and not for an account that has used up its share.

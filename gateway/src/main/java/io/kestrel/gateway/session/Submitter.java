@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Whoever comes next waits behind all that is in the window, so a trader may put only one round into it for each round
  * trip. The rest, and everything while the window is full, waits in a backlog of the trader's own, and the backlogs take
- * turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
+ * equal turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
  */
 final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 64 << 10;
@@ -35,15 +35,8 @@ final class Submitter implements GroupLink.Listener {
 
     private static final int MOST_ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 4;
 
-    /** A turn takes this part of a long backlog. With equal turns, the few busiest traders would bear all of an overload. */
-    private static final int TURNS_PER_BACKLOG = 8;
-
     private static final int PAUSE_BYTES = 4 << 10;
 
-    /** While the window is full, traders are read further, so that their backlogs show how far behind each is. */
-    private static final int CROWDED_PAUSE_BYTES = 512 << 10;
-
-    private static final int CROWDED_TOTAL_BYTES = 4 << 20;
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
     private static final int RESUMES_PER_CYCLE = 32;
     private static final int MAX_TOTAL_BYTES = 128 << 20;
@@ -65,7 +58,7 @@ final class Submitter implements GroupLink.Listener {
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
     private int backlogBytes;
-    private boolean crowded;
+
     private long sentNs;
 
     Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes, int gateways) {
@@ -121,7 +114,7 @@ final class Submitter implements GroupLink.Listener {
         while (!turns.isEmpty() && hasRoom()) {
             turns.remove().takeTurn();
         }
-        crowded = !turns.isEmpty();
+
         if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
             sentNs = nowNs;
             send();
@@ -170,8 +163,6 @@ final class Submitter implements GroupLink.Listener {
         private final LongSupplier answeredRequest;
         private final Backlog backlog = new Backlog();
         private int roundLeftBytes;
-        private int turnBytes;
-        private int turnTakenBytes;
 
         /** How much had ever been submitted, by all, when this round started. */
         private long roundStart;
@@ -208,9 +199,7 @@ final class Submitter implements GroupLink.Listener {
             if (!queued) {
                 queue();
             }
-            turnBytes = backlog.bytes() / TURNS_PER_BACKLOG;
-            boolean readsFurther = crowded && backlogBytes < CROWDED_TOTAL_BYTES && !port.hasCostlyRequests();
-            if (backlog.bytes() > (readsFurther ? CROWDED_PAUSE_BYTES : PAUSE_BYTES)) {
+            if (backlog.bytes() > PAUSE_BYTES) {
                 pause();
             }
             return true;
@@ -240,7 +229,9 @@ final class Submitter implements GroupLink.Listener {
                     && unconfirmed.everConfirmedBytes() >= roundStart
                     && share.hasRoomAfter(answeredRequest.getAsLong())) {
                 long grownBytes = Math.min(MOST_ROUND_BYTES, unconfirmed.roundTripNs() / ROUND_TRIP_NS_PER_BYTE);
-                roundLeftBytes = grownBytes > ROUND_BYTES && share.isAmple() ? (int) grownBytes : ROUND_BYTES;
+                // A round trip that is long because the window is filling would feed on larger rounds.
+                boolean roomy = unconfirmed.bytes() < WINDOW_BYTES / 4;
+                roundLeftBytes = grownBytes > ROUND_BYTES && roomy && share.isAmple() ? (int) grownBytes : ROUND_BYTES;
                 roundStart = unconfirmed.everConfirmedBytes() + unconfirmed.bytes() + batch.length();
             }
             return roundLeftBytes > 0;
@@ -253,18 +244,11 @@ final class Submitter implements GroupLink.Listener {
             }
         }
 
-        /** A long turn goes piece by piece, as the window has room. */
         private void takeTurn() {
             int moved = backlog.moveTo(batch, TURN_BYTES);
             backlogBytes -= moved;
             roundLeftBytes -= moved;
-            turnTakenBytes += moved;
             sendIfFull();
-            if (turnTakenBytes < turnBytes && roundLeftBytes > 0 && backlog.bytes() > 0) {
-                turns.addFirst(this);
-                return;
-            }
-            turnTakenBytes = 0;
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();

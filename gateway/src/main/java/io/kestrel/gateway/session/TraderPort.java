@@ -40,11 +40,6 @@ public interface TraderPort {
     /** Bytes that are on their way to the trader. */
     long queuedBytes();
 
-    /** Whether requests that wait in the gateway may cost far more memory than their bytes, so that few should be read. */
-    default boolean hasCostlyRequests() {
-        return false;
-    }
-
     /** A paused port may still deliver what it has read. */
     void pauseReads(boolean paused);
 }

@@ -199,11 +199,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     }
 
     @Override
-    public final boolean hasCostlyRequests() {
-        return true;
-    }
-
-    @Override
     public final void pauseReads(boolean pause) {
         paused = pause;
         serveSoon();

@@ -73,7 +73,7 @@ class SubmitterTest {
 
     /** The rates follow the generator's law, and add up to a tenth more than the leader takes. */
     @Test
-    void anOverloadDoesNotFallOnTheBusiestAlone() {
+    void anOverloadDoesNotFallOnLightTraders() {
         IntStream.rangeClosed(1, 2_000).forEach(rank -> new Trader(2_900 / Math.pow(rank, 0.7)));
         requestNs = (long) (1.1
                 * SECONDS
@@ -81,9 +81,8 @@ class SubmitterTest {
 
         trade(30);
 
-        assertThat(traders)
-                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(7_000));
-        assertThat(traders.get(999).worstWaitMs()).isLessThan(1_500);
+        assertThat(traders.subList(99, traders.size()))
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(1_000));
     }
 
     @Test
@@ -97,14 +96,16 @@ class SubmitterTest {
     }
 
     @Test
-    void aFloodTakesAtMostAThirdOfAnOverloadedLeader() {
+    void aFloodTakesLittleOfAnOverloadedLeader() {
         requestNs = 20_000;
         Trader flood = new Trader(1_000_000);
         IntStream.range(0, 500).forEach(other -> new Trader(100));
 
         trade(10);
 
-        assertThat(flood.applied).isLessThan(10 * SECONDS / requestNs / 3);
+        assertThat(flood.applied).isLessThan(10 * SECONDS / requestNs / 10);
+        assertThat(traders.subList(1, traders.size()))
+                .allSatisfy(other -> assertThat(other.worstWaitMs()).isLessThan(1_000));
     }
 
     @Test
