@@ -106,6 +106,13 @@ The cost is all in the commits, not in applying: the log's syncs queue behind th
 median's rise in step with the rate, and leaves the p99 alone, while a snapshot would take several times as long, and so would the
 replay. We kept full speed, and [made snapshots rare](replay-first.md). Direct writes and the syncs of stream segments were not tried.
 
+## Against 0.2.0
+
+Three alternating runs of 60 s at af4f2ed gave a trade's median as 8.4, 9.0 and 9.1 ms against 20.9, 9.9 and 9.9, and its p99 as 20.7, 19.9
+and 21.7 against 54.9, 22.7 and 19.5. The new code had more withheld from it than the two good runs of the old, so it is steadier on a
+bad host, but on a good one its p99 is no better. That is 2.8 times the five-commit floor, against a target of 0.75. Half of the slowest trades' wait
+is in the commits, at 3 ms each, and a quarter in applying, at 2. Snapshots run for much of such a minute, and are the next suspect for both.
+
 ## What is left
 
 The middle tenth of trades, on the quiet host with 40,000 connections:
