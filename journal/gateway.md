@@ -16,6 +16,15 @@ still keeps its own copy for the loss of the gateway. Resubmitted batches draw r
 marker that told order management to keep quiet about them; it would also have silenced a trader's own resend in a batch
 that had been lost, so the session filters them instead.
 
+That filter first counted the trader's resends of each number, and passed on that many replies. The audit showed it wrong: during a
+failover the reply to the resubmitted *original* took the place of an altered resend's, and the trader never saw `other_content`.
+
+| Mending it | Why, or why not |
+| --- | --- |
+| The gateway compares contents itself | It must keep 64 fingerprints for each account, on every order's path, and does not know an earlier session's |
+| A tag that order management echoes, or batches that it recognises | Exact, but only once new rules are on, so the old filter would stay for upgrades |
+| **A probe behind each resend**, with a number that always skips ahead | Its refusal marks the place in the stream. Exact with every release, and costs only resends, which are rare |
+
 ## Logins that come late
 
 A frozen gateway can wake and submit the logon of a client that has since moved on. With "the newest login wins" that

@@ -15,8 +15,6 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -59,8 +57,8 @@ public final class Session {
     private long lastRequest;
 
     private long answeredRequest;
-    /** How often the trader has resent each number. A resubmitted batch also gets repeated answers, which it must not see. */
-    private final Map<Long, Integer> resends = new HashMap<>();
+    /** Made at the first resend, since most sessions have none. */
+    private @Nullable Resends resends;
 
     Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port) {
         this.sessions = sessions;
@@ -108,14 +106,29 @@ public final class Session {
             close(CloseCause.NOT_ALLOWED, "the key trades as account " + account + ", not " + request.account);
         } else if (request.number > lastRequest + 1) {
             refuseSkip(request.number);
-        } else if (resends.size() >= MAX_RESENDS) {
-            close(CloseCause.UNAVAILABLE, MAX_RESENDS + " resent requests have no answer of their own");
-        } else if (!lane.submit(request)) {
-            close(CloseCause.UNAVAILABLE, "this gateway holds too many requests that order management has yet to take");
-        } else if (request.number > lastRequest) {
-            lastRequest = request.number;
+        } else if (request.number <= lastRequest) {
+            resend(request);
         } else {
-            resends.merge(request.number, 1, Integer::sum);
+            lastRequest = request.number;
+            passOn(request);
+        }
+    }
+
+    private void resend(Request request) {
+        resends = resends != null ? resends : new Resends(this::reply, this::onWaste);
+        if (resends.waiting() >= MAX_RESENDS) {
+            close(CloseCause.UNAVAILABLE, MAX_RESENDS + " resent requests are waiting for order management");
+        }
+        long resent = request.number;
+        passOn(request);
+        request.number = resends.add(resent);
+        passOn(request);
+        request.number = resent;
+    }
+
+    private void passOn(Request request) {
+        if (!closed && !requireNonNull(lane).submit(request)) {
+            close(CloseCause.UNAVAILABLE, "this gateway holds too many requests that order management has yet to take");
         }
     }
 
@@ -128,10 +141,16 @@ public final class Session {
         report.request = request;
         report.outcome = Outcome.SKIPS_AHEAD;
         report.lastRequest = lastRequest;
-        Writer bytes = new Writer();
-        report.write(bytes);
+        reply(report);
+    }
+
+    /** Sends an answer that has no report number. */
+    private void reply(Report report) {
+        sessions.traffic.onReport(this, report);
         onWaste();
         if (!closeIfSwamped()) {
+            Writer bytes = new Writer();
+            report.write(bytes);
             port.sendReport(streamId(), new Reader().wrap(bytes.view()));
         }
     }
@@ -272,9 +291,6 @@ public final class Session {
             return;
         }
         Report report = reader.decode();
-        if (delivery != null) {
-            sessions.traffic.onReport(this, report);
-        }
         switch (report.kind) {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {
@@ -283,14 +299,13 @@ public final class Session {
                 }
             }
             case RESENT, MISNUMBERED -> {
-                if (report.session == number && resends.containsKey(report.request) && !closeIfSwamped()) {
-                    resends.computeIfPresent(report.request, (request, count) -> count > 1 ? count - 1 : null);
-                    port.sendReport(streamId(), reader.bytes());
-                    onWaste();
+                if (resends != null && report.session == number) {
+                    resends.onReply(report.request, reader.bytes());
                 }
             }
             default -> {
                 if (delivery != null) {
+                    sessions.traffic.onReport(this, report);
                     answeredRequest = Math.max(answeredRequest, report.request);
                     if (report.kind == Report.Kind.REFUSED) {
                         onWaste();

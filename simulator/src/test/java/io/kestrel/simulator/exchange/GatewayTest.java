@@ -84,6 +84,36 @@ class GatewayTest {
     }
 
     @Test
+    void eachResendGetsItsOwnReplyThoughItsBatchIsResubmitted() {
+        TradingFloor floor = new TradingFloor();
+        Raw raw = rawLogOn(floor, ALICE);
+        var oms = floor.exchange.group("oms-1");
+        var leader = floor.exchange.awaitLeader(oms);
+        var followers = oms.replicas().stream()
+                .filter(replica -> !replica.equals(leader))
+                .toList();
+        Request refused = TradingFloor.request(true, GTC);
+        refused.quantity = 0;
+        Request altered = TradingFloor.request(true, GTC);
+
+        // The followers log the original and one resend, which the gateway resubmits once the leader has died.
+        followers.forEach(follower -> follower.host().pause());
+        raw.link().send(requests(ALICE, refused));
+        raw.link().send(requests(ALICE, refused));
+        floor.world.runFor(10 * World.MILLIS);
+        leader.host().crash();
+        raw.link().send(requests(ALICE, altered));
+        raw.link().send(requests(ALICE, refused));
+        followers.forEach(follower -> follower.host().resume());
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(raw.unnumbered)
+                .extracting(report -> report.outcome)
+                .containsExactly(Outcome.INVALID_QUANTITY, Outcome.OTHER_CONTENT, Outcome.INVALID_QUANTITY);
+        assertThat(floor.orders(ALICE)).isEmpty();
+    }
+
+    @Test
     void aFrozenGatewayIsLeftAndCannotOustItsOwnClientOnWaking() {
         TradingFloor floor = new TradingFloor();
         Seat alice = floor.logOn(ALICE, TraderOptions.DEFAULT.withHeartbeatMs(50), WATCHED, OTHER);

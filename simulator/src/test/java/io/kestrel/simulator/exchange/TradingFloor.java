@@ -210,6 +210,7 @@ final class TradingFloor {
     static final class Raw implements Link.Listener {
         final List<TraderMessage> messages = new ArrayList<>();
         final List<Long> reportNumbers = new ArrayList<>();
+        final List<Report> unnumbered = new ArrayList<>();
         private @Nullable Link link;
 
         Link link() {
@@ -234,7 +235,11 @@ final class TradingFloor {
             }
             in.varint();
             for (Reader report = new Reader(); in.nextMessage(report); ) {
-                reportNumbers.add(new Report().read(report).number);
+                Report read = new Report().read(report);
+                reportNumbers.add(read.number);
+                if (!read.kind.isNumbered()) {
+                    unnumbered.add(read);
+                }
             }
         }
 
