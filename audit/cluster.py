@@ -65,7 +65,7 @@ class Cluster:
         self.nodes = {}  # By name, as `status` last showed them with a pid.
         self.frozen = set()
         self.disks = Counter()  # By node: how often its disk has been replaced.
-        self.disk_lock = threading.RLock()  # Opening a database would leave files in a folder that is being replaced.
+        self._disk_locks = {}
 
     def command(self, verb, *options):
         return [str(word) for word in (KESTREL, verb, "--config", self.folder / "cluster.toml", *options)]
@@ -127,7 +127,7 @@ class Cluster:
 
     def query_ledger(self, name, sql):
         database = self.data(name) / "ledger.db"
-        with self.disk_lock, closing(sqlite3.connect(f"{database.as_uri()}?mode=ro", uri=True)) as ledger:
+        with self.disk_lock(name), closing(sqlite3.connect(f"{database.as_uri()}?mode=ro", uri=True)) as ledger:
             return ledger.execute(sql).fetchall()
 
     def elections(self):
@@ -153,18 +153,25 @@ class Cluster:
     def data(self, name):
         return Path(self.nodes[name]["data_dir"])
 
+    def disk_lock(self, name):
+        """Opening a database would leave files in a folder that is being replaced.
+
+        Each node has its own, since emptying a replica's folder can take seconds in which the ledgers must be watched.
+        """
+        return self._disk_locks.setdefault(name, threading.RLock())
+
     def copy_disk(self, name):
         """A copy as a crash would leave it."""
         copy = self.folder / f"copy-of-{name}"
         shutil.rmtree(copy, ignore_errors=True)
         self.freeze([name])
-        with self.disk_lock:
+        with self.disk_lock(name):
             shutil.copytree(self.data(name), copy)
         self.thaw([name])
         return copy
 
     def replace_disk(self, name, copy=None):
-        with self.disk_lock:
+        with self.disk_lock(name):
             self.disks[name] += 1
             shutil.rmtree(self.data(name))
             if copy:

@@ -97,7 +97,7 @@ class Observers:
     def _ask_ledgers(self):
         for name in self.cluster.members("ledger"):
             # It may not have made its tables yet, or have just been killed.
-            with suppress(sqlite3.Error), self.cluster.disk_lock:
+            with suppress(sqlite3.Error), self.cluster.disk_lock(name):
                 if name not in self.cluster.frozen:
                     self._ask_ledger(name)
 
