@@ -57,12 +57,37 @@ One more run gave the members of each group different collectors, all with 32 Mi
 | Shenandoah, in a light run elsewhere | 0.2 | 0.2 | **It corrupts the books on Java 17.0.15** |
 
 With Shenandoah, a matching replica stopped in both of two runs, once as diverged and once with "order is not in its bucket".
-`bench-book --check --block 8` shows the second within seconds, on 0.2.0 too in three runs of four. It passed, once each, with
-the quick compiler alone, without Shenandoah's barriers, on Java 25, and with the four other collectors. So we suspect the
-optimising compiler's barriers beside accesses outside the heap, but have no proof. Nodes always name G1.
+[The fault is Java's](#shenandoah-on-java-17).
 
 ZGC was not tried in a cluster. On Java 17 it maps its heap three times, from shared memory that by default gets no huge pages,
 and a killed process closes its sockets only once its pages are freed.
+
+### Shenandoah on Java 17
+
+`bench-book --check --block 8` failed within seconds in six runs of six. We let the optimising compiler have one class at a
+time, and then one method. Every failing choice contained `Queues.takeOut`, which reads an order's place, writes zero there, and
+then follows a reference. That needs nothing of ours:
+
+```java
+int take(long address) {          // called in a loop, with 42 stored there each time
+    int old = UNSAFE.getInt(address);
+    UNSAFE.putInt(address, 0);
+    return old + other.field;
+}
+```
+
+| `java -Xbatch`, a million calls | Shenandoah | G1, Parallel, Serial, ZGC |
+| --- | --- | --- |
+| 17.0.15 | **Returns 0 from call 5,376** | 42 |
+| 25.0.3 | 42 | 42 |
+
+The compiled method stores the zero (`mov [rbx], r12d`), runs the barrier for `other`, and only then reads (`add eax, [rbx]`).
+This is JDK-8358334, as [its fix](https://github.com/openjdk/jdk/pull/25729) describes it: the pass that expands Shenandoah's
+barriers moves a raw load below one, past a store that it must precede. No other collector runs that pass. Direct buffers are read
+in the same way, so gateways and ledgers are no safer. Every node, and anything else that makes state, now refuses Shenandoah
+before Java 25.0.3 (`Collector`). `ShenandoahTest` runs the pattern above, and fails without that refusal.
+
+We had suspected a freed block, or our own aliasing. Neither was involved.
 
 ## What failed
 

@@ -4,6 +4,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Jvm;
 import io.kestrel.operations.recovery.GenerationRecord;
+import io.kestrel.platform.Collector;
 import io.kestrel.protocol.Streams;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class NodeCommand extends ClusterCommand {
             Jvm.NODE_ENVIRONMENT.forEach((variable, value) -> System.out.println(variable + "=" + value));
             return;
         }
+        Collector.requireSound();
         try (Closeable claim = cluster.process(name).claim()) {
 
             if (node.isReplica() && !Streams.kind(node.group()).equals("bus")) {

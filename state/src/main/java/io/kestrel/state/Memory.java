@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.platform.Collector;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ public final class Memory {
     /** {@code layout} is the oldest whose images can be restored, and the one that is in use at first. */
     public Memory(int layout) {
         this(new Layouts(layout), layout);
+        Collector.requireSound();
     }
 
     private Memory(Layouts layouts, int since) {
