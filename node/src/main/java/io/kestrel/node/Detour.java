@@ -2,9 +2,8 @@ package io.kestrel.node;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
-import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.Backoff;
-import io.kestrel.replication.Candidacy;
+import io.kestrel.replication.Handovers;
 import io.kestrel.replication.PeerMessage.Reach;
 import io.kestrel.replication.Replica;
 import java.util.Comparator;
@@ -36,7 +35,7 @@ final class Detour {
     private static final long LOSSY_FOR_NS = 10_000_000_000L;
 
     private final Replica replica;
-    private final Candidacy candidacy;
+    private final Handovers handovers;
     private final Parts parts;
     private final Routes routes;
     private final Map<String, Long> callers = new TreeMap<>();
@@ -54,7 +53,7 @@ final class Detour {
 
     Detour(Parts parts, Routes routes) {
         this.replica = parts.replica();
-        this.candidacy = replica.candidacy();
+        this.handovers = replica.handovers();
         this.parts = parts;
         this.routes = routes;
         this.timeoutNs = TimeUnit.MILLISECONDS.toNanos(parts.config().tuning().electionTimeoutMs());
@@ -84,8 +83,8 @@ final class Detour {
         lookedNs = nowNs;
         callers.values().removeIf(heardNs -> nowNs - heardNs > CALLER_NS);
         stranded.values().removeIf(heardNs -> nowNs - heardNs > STRANDED_NS);
-        if (candidacy.lostPackets() > lostPackets) {
-            lostPackets = candidacy.lostPackets();
+        if (handovers.lostPackets() > lostPackets) {
+            lostPackets = handovers.lostPackets();
             lossyUntilNs = nowNs + LOSSY_FOR_NS;
         }
         Reach own = new Reach(
@@ -93,7 +92,7 @@ final class Detour {
                 List.copyOf(callers.keySet()),
                 List.copyOf(stranded.keySet()),
                 nowNs - lossyUntilNs < 0);
-        candidacy.report(own);
+        handovers.report(own);
         Optional<Map.Entry<String, Reach>> better = nowNs - settledNs < 0 ? Optional.empty() : bestHeir(own);
         if (better.isEmpty()) {
             lastBestNs = nowNs;
@@ -104,7 +103,7 @@ final class Detour {
 
     /** Only a member that is strictly better off will do, so that leadership cannot go round in a circle. */
     private Optional<Map.Entry<String, Reach>> bestHeir(Reach own) {
-        return candidacy.reachOfHeirs().entrySet().stream()
+        return handovers.reachOfHeirs().entrySet().stream()
                 .filter(heir -> own.blind().containsAll(heir.getValue().blind()))
                 .filter(heir -> heir.getValue().blind().size() < own.blind().size() || gain(own, heir.getValue()) > 0)
                 .max(Comparator.comparing((Map.Entry<String, Reach> heir) ->
@@ -124,9 +123,9 @@ final class Detour {
         // A cut between two leaders shows at both ends. The sender waits longer, so that one handover is enough.
         boolean called = gain(own, theirs) > 0;
         boolean lossy =
-                own.lossy() || candidacy.reachOfHeirs().values().stream().anyMatch(Reach::lossy);
+                own.lossy() || handovers.reachOfHeirs().values().stream().anyMatch(Reach::lossy);
         if (nowNs - lastBestNs >= (called ? timeoutNs : 3 * timeoutNs) + (lossy ? LOSSY_PATIENCE_NS : 0)
-                && replica.control(new NodeMessage.TransferLeadership(0, heir)).isEmpty()) {
+                && handovers.handOverTo(heir).isEmpty()) {
             parts.platform()
                     .log("handing over to " + heir + ", because this node "
                             + (called

@@ -14,7 +14,7 @@ import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.metrics.Readings;
-import io.kestrel.replication.Candidacy;
+import io.kestrel.replication.Handovers;
 import io.kestrel.replication.Replica;
 import io.kestrel.replication.Settings;
 import io.kestrel.stream.Buffers;
@@ -106,9 +106,9 @@ public final class Node {
         return replica.isLeading() ? OptionalLong.of(replica.logPosition()) : OptionalLong.empty();
     }
 
-    /** See {@link Candidacy#retire}. */
+    /** See {@link Handovers#retire}. */
     public boolean retire() {
-        return replica.candidacy().retire();
+        return replica.handovers().retire();
     }
 
     /** It waits for nothing, and so has no digest, and none of the machine's alarms, while commands are being applied. */
@@ -198,7 +198,7 @@ public final class Node {
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
         lookAtMachine(nowNs);
-        replica.candidacy().setDiskPressure(pressures.ofOwnDisk());
+        replica.handovers().setDiskPressure(pressures.ofOwnDisk());
         if (port.lead.isHeld()) {
             requests.poll(nowNs);
         }

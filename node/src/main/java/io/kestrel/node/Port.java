@@ -83,7 +83,7 @@ final class Port implements Link.Listener {
         Session session = requireNonNull(sessions.get(link));
         if (frame.capacity() > 0 && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
             session.require(session.scope() == Scope.NODE, "take part in replication");
-            replica.onFrame(link, frame);
+            replica.inbox().onFrame(link, frame);
         } else if (session.scope() == Scope.NODE) {
             handle(session, frame);
         } else {
@@ -146,7 +146,7 @@ final class Port implements Link.Listener {
             requests.forget(session);
             feeds.forget(session);
             upkeep.forget(session);
-            replica.onClose(link);
+            replica.inbox().onClose(link);
         }
     }
 }

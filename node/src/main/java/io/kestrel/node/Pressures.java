@@ -33,7 +33,7 @@ final class Pressures {
     /** The worst of the group's disks and logs, its streams and the bus behind them. Orders and reports are apart. */
     Pressure overall() {
         long budgetBytes = parts.config().tuning().streamBudgetBytes();
-        Pressure worst = parts.replica().candidacy().groupDiskPressure();
+        Pressure worst = parts.replica().handovers().groupDiskPressure();
         for (Route route : routes.all().values()) {
             String stream = route.buffer.name();
             if (parts.kind().equals("bus") && BusCall.isGuestStream(stream)) {

@@ -83,7 +83,7 @@ final class Valve {
         }
         nextNs = nowNs + EVERY_NS;
         matchingGroups = oms.matchingGroups();
-        roomBytes = parts.replica().candidacy().groupDiskPressure() == Pressure.FULL
+        roomBytes = parts.replica().handovers().groupDiskPressure() == Pressure.FULL
                 ? Math.min(roomBytes, Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS))
                 : Long.MAX_VALUE;
         set(oms, 0, pressures.overall());

@@ -24,11 +24,12 @@ final class Applier {
 
     private final StateMachine machine;
     private final ComputeWorker worker;
+    private final History history;
     private final Log log;
     private final Agreement agreement;
     private final Consumer<PeerMessage> peers;
     private final Stretch stretch;
-    private long commitIndex;
+
     private long appliedIndex;
     private long timeMs;
     private boolean afterCommands;
@@ -36,10 +37,16 @@ final class Applier {
     private boolean paused;
     private boolean lent;
 
-    Applier(Platform platform, StateMachine machine, Log log, Agreement agreement, Consumer<PeerMessage> peers) {
+    Applier(
+            Platform platform,
+            StateMachine machine,
+            History history,
+            Agreement agreement,
+            Consumer<PeerMessage> peers) {
         this.machine = machine;
         this.worker = machine.worker();
-        this.log = log;
+        this.history = history;
+        this.log = history.log;
         this.agreement = agreement;
         this.peers = peers;
         this.stretch = new Stretch(platform, machine);
@@ -55,14 +62,10 @@ final class Applier {
         for (long index = log.lastIndex(); index > log.baseIndex(); index--) {
             Check check = Check.in(log.entry(index));
             if (!check.equals(Check.NONE)) {
-                commit(Math.max(check.commitIndex(), check.confirmed().index()));
+                history.commit(Math.max(check.commitIndex(), check.confirmed().index()));
                 return;
             }
         }
-    }
-
-    long commitIndex() {
-        return commitIndex;
     }
 
     long appliedIndex() {
@@ -98,16 +101,12 @@ final class Applier {
 
     /** About how long the committed entries would take to apply. */
     long committedBacklogNs() {
-        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(commitIndex));
-    }
-
-    void commit(long index) {
-        commitIndex = Math.max(commitIndex, index);
+        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(history.commitIndex()));
     }
 
     /** Forgets what it has applied, and known to be committed, beyond its own snapshot. */
     void rewindTo(Snapshot snapshot) {
-        commitIndex = 0;
+        history.forgetCommits();
         skipTo(snapshot);
     }
 
@@ -115,7 +114,7 @@ final class Applier {
         appliedIndex = snapshot.index();
         timeMs = snapshot.timeMs();
         paused = false;
-        commit(snapshot.index());
+        history.commit(snapshot.index());
         agreement.onStateReplaced(snapshot.confirmed(), machine.digest());
     }
 
@@ -148,8 +147,8 @@ final class Applier {
             return hasWork();
         }
         int mostBytes = isFarBehind() ? CATCH_UP_BYTES : STRETCH_BYTES;
-        DirectBuffer entries = appliedIndex < commitIndex
-                ? log.sliceAfter(appliedIndex, commitIndex, mostBytes).entries()
+        DirectBuffer entries = appliedIndex < history.commitIndex()
+                ? log.sliceAfter(appliedIndex, history.commitIndex(), mostBytes).entries()
                 : NOTHING;
         stretch.plan(appliedIndex, timeMs, entries);
         lent = paused || committedBacklogNs() >= worker.handOffNs();
@@ -163,7 +162,7 @@ final class Applier {
     }
 
     private boolean hasWork() {
-        return appliedIndex < commitIndex || paused;
+        return appliedIndex < history.commitIndex() || paused;
     }
 
     private void deliver() {

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,11 @@ import java.util.Set;
  * log is the best of all, and so holds every committed entry that any disk still has.
  */
 final class Candidate implements Role {
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Roles roles;
     private final long campaign;
     private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
     private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
@@ -22,12 +27,16 @@ final class Candidate implements Role {
     private long nextAskNs;
     private long deadlineNs;
 
-    Candidate(Replica replica) {
-        this.replica = replica;
-        this.campaign = replica.platform.random().nextLong();
-        this.nextAskNs = replica.platform.nanoTime();
-        this.deadlineNs = nextAskNs + replica.electionWaitNs();
-        preVotes.put(replica.name(), replica.standing());
+    Candidate(Platform platform, Settings settings, History history, Peers peers, Roles roles) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.roles = roles;
+        this.campaign = platform.random().nextLong();
+        this.nextAskNs = platform.nanoTime();
+        this.deadlineNs = nextAskNs + roles.electionWaitNs();
+        preVotes.put(settings.name(), history.standing());
     }
 
     boolean isPreVoting() {
@@ -40,20 +49,16 @@ final class Candidate implements Role {
             stand();
         }
         if (!pre && isEnough(votes)) {
-            replica.lead(isMajority(votes) ? Map.of() : votes);
+            roles.lead(isMajority(votes) ? Map.of() : votes);
         } else if (nowNs - deadlineNs >= 0) {
-            replica.onCampaignLost(explain());
+            roles.onCampaignLost(explain());
         } else if (nowNs - nextAskNs >= 0) {
-            nextAskNs = nowNs + replica.settings.heartbeatNs() / 2;
+            nextAskNs = nowNs + settings.heartbeatNs() / 2;
             PeerMessage ask = new PeerMessage.AskVote(
-                    replica.store.term() + (pre ? 1 : 0),
-                    pre,
-                    campaign,
-                    replica.log.lastIndex(),
-                    replica.log.lastTerm());
-            for (Member member : replica.membership.current()) {
+                    history.term() + (pre ? 1 : 0), pre, campaign, history.log.lastIndex(), history.log.lastTerm());
+            for (Member member : history.membership.current()) {
                 if (!(pre ? preVotes : votes).containsKey(member.name())) {
-                    replica.peers.ask(member.name(), ask);
+                    peers.ask(member.name(), ask);
                 }
             }
         }
@@ -62,14 +67,14 @@ final class Candidate implements Role {
     /** Moves on to the real vote. The node's own vote counts once it is on disk. */
     void stand() {
         pre = false;
-        replica.enterTerm(replica.store.term() + 1, replica.name());
-        replica.store.whenSynced(() -> votes.put(replica.name(), replica.standing()));
-        nextAskNs = replica.platform.nanoTime();
-        deadlineNs = nextAskNs + replica.electionWaitNs();
+        roles.enterTerm(history.term() + 1, settings.name());
+        history.store.whenSynced(() -> votes.put(settings.name(), history.standing()));
+        nextAskNs = platform.nanoTime();
+        deadlineNs = nextAskNs + roles.electionWaitNs();
     }
 
     void onVote(String from, PeerMessage.Vote vote) {
-        if (vote.campaign() == campaign && vote.pre() == pre && replica.membership.placeOf(from) >= 0) {
+        if (vote.campaign() == campaign && vote.pre() == pre && history.membership.placeOf(from) >= 0) {
             answered.add(from);
             if (vote.granted()) {
                 (pre ? preVotes : votes).put(from, vote.voter());
@@ -78,15 +83,15 @@ final class Candidate implements Role {
     }
 
     private boolean isEnough(Map<String, PeerMessage.Standing> grants) {
-        return grants.containsKey(replica.name()) && (isMajority(grants) || isUnanimous(grants));
+        return grants.containsKey(settings.name()) && (isMajority(grants) || isUnanimous(grants));
     }
 
     private boolean isMajority(Map<String, PeerMessage.Standing> grants) {
-        return replica.store.isAdmitted()
+        return history.store.isAdmitted()
                 && grants.values().stream()
                                 .filter(PeerMessage.Standing::admitted)
                                 .count()
-                        >= replica.membership.majority();
+                        >= history.membership.majority();
     }
 
     /**
@@ -94,9 +99,9 @@ final class Candidate implements Role {
      * the term is above any in which a forgotten vote could still elect someone.
      */
     private boolean isUnanimous(Map<String, PeerMessage.Standing> grants) {
-        int size = replica.membership.current().size();
+        int size = history.membership.current().size();
         return grants.size() == size
-                && (replica.isForced()
+                && (roles.isForced()
                         || grants.values().stream()
                                         .filter(PeerMessage.Standing::lostData)
                                         .count()
@@ -109,11 +114,11 @@ final class Candidate implements Role {
     }
 
     private String explain() {
-        List<String> silent = replica.membership.current().stream()
+        List<String> silent = history.membership.current().stream()
                 .map(Member::name)
-                .filter(name -> !name.equals(replica.name()) && !answered.contains(name))
+                .filter(name -> !name.equals(settings.name()) && !answered.contains(name))
                 .toList();
-        if (pre && preVotes.size() == replica.membership.current().size()) {
+        if (pre && preVotes.size() == history.membership.current().size()) {
             return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";
         }
         return silent.isEmpty()

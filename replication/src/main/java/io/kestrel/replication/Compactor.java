@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Platform;
+
 /** Decides when to snapshot, so that a restart has little to replay, and when to let go of the log. */
 final class Compactor {
     /** Of applying. A random quarter, the wait for a turn and a cold process can bring a replay to twice this. */
@@ -10,20 +12,31 @@ final class Compactor {
 
     final Turns turns;
 
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Snapshots snapshots;
     private final Applier applier;
+    private final Agreement agreement;
+
     private final Log log;
     private long dueAfterBytes;
     private long dueAtSpentNs;
     private long heldUntilNs;
     private boolean wanted;
 
-    Compactor(Replica replica) {
-        this.replica = replica;
-        this.applier = replica.applier;
-        this.log = replica.log;
-        turns = new Turns(replica);
-        heldUntilNs = replica.platform.nanoTime();
+    Compactor(
+            Platform platform, Settings settings, History history, Applier applier, Agreement agreement, Turns turns) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.snapshots = history.snapshots;
+        this.applier = applier;
+        this.agreement = agreement;
+
+        this.log = history.log;
+        this.turns = turns;
+        heldUntilNs = platform.nanoTime();
         drawThresholds();
     }
 
@@ -33,18 +46,18 @@ final class Compactor {
 
     /** Puts off the snapshots that nobody has asked for. Returns whether one that is asked for now would start at once. */
     boolean holdSnapshots() {
-        heldUntilNs = replica.platform.nanoTime() + HOLD_NS;
-        return !wanted && !replica.snapshots.isBusy();
+        heldUntilNs = platform.nanoTime() + HOLD_NS;
+        return !wanted && !snapshots.isBusy();
     }
 
     /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
-    void poll(long neededAfter) {
+    void poll(long neededAfter, boolean hasLeader) {
         long appliedIndex = applier.appliedIndex();
-        if (replica.installer.isBusy() || applier.finishedIndex() < appliedIndex) {
+        if (applier.finishedIndex() < appliedIndex) {
             return;
         }
-        long everyBytes = replica.settings.snapshotEveryBytes();
-        long snapshotIndex = replica.snapshots.valid().index();
+        long everyBytes = settings.snapshotEveryBytes();
+        long snapshotIndex = snapshots.valid().index();
         boolean patient = log.bytesAfter(log.baseIndex()) < 4 * everyBytes;
         boolean due = applier.cost.spentNs() >= dueAtSpentNs
                 || log.position(appliedIndex) - log.position(snapshotIndex) >= dueAfterBytes;
@@ -52,34 +65,34 @@ final class Compactor {
         boolean awaited = patient && neededAfter <= snapshotIndex;
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
-        due = due && (!patient || (replica.snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
-        due = due && (replica.platform.nanoTime() - heldUntilNs >= 0 || replica.isLogFull());
+        due = due && (!patient || (snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
+        due = due && (platform.nanoTime() - heldUntilNs >= 0 || history.isFull());
         // What a node replays by itself may yet be given up by a forced admission.
-        if ((wanted || (due && !awaited && replica.hasLeader())) && !replica.snapshots.isBusy()) {
+        if ((wanted || (due && !awaited && hasLeader)) && !snapshots.isBusy()) {
             wanted = false;
             drawThresholds();
             turns.start();
-            replica.snapshots.take(
+            snapshots.take(
                     appliedIndex,
                     log.termAt(appliedIndex),
                     applier.appliedTimeMs(),
-                    replica.membership.settle(appliedIndex),
-                    replica.agreement.confirmed());
+                    history.membership.settle(appliedIndex),
+                    agreement.confirmed());
         }
-        if (replica.snapshots.isReadingImage()) {
+        if (snapshots.isReadingImage()) {
             turns.keep();
         }
         // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
-        replica.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+        history.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
     }
 
     /** Members have the same log, and would otherwise all write their snapshots at once. */
     private void drawThresholds() {
-        dueAfterBytes = spread(replica.settings.snapshotEveryBytes());
+        dueAfterBytes = spread(settings.snapshotEveryBytes());
         dueAtSpentNs = applier.cost.spentNs() + spread(SNAPSHOT_EVERY_NS);
     }
 
     private long spread(long least) {
-        return least + replica.platform.random().nextLong(least / 4 + 1);
+        return least + platform.random().nextLong(least / 4 + 1);
     }
 }

@@ -2,11 +2,18 @@ package io.kestrel.replication;
 
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a leader's log, and notices when the leader is gone. */
 final class Follower implements Role {
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Installer installer;
+    private final Candidacy candidacy;
+    private final Roles roles;
     private final Store store;
     private final Log log;
     private final Entry entry = new Entry();
@@ -28,11 +35,25 @@ final class Follower implements Role {
     private boolean ackDue;
     private boolean admitting;
 
-    Follower(Replica replica, long waitNs) {
-        this.replica = replica;
-        this.store = replica.store;
-        this.log = replica.log;
-        this.campaignNs = replica.platform.nanoTime() + waitNs;
+    Follower(
+            Platform platform,
+            Settings settings,
+            History history,
+            Peers peers,
+            Installer installer,
+            Candidacy candidacy,
+            Roles roles,
+            long waitNs) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.installer = installer;
+        this.candidacy = candidacy;
+        this.roles = roles;
+        this.store = history.store;
+        this.log = history.log;
+        this.campaignNs = platform.nanoTime() + waitNs;
     }
 
     String leader() {
@@ -41,13 +62,13 @@ final class Follower implements Role {
 
     /** A little less than the timeout, so that the first to time out finds the others ready. */
     boolean hasLiveLeader(long nowNs) {
-        return link != null && nowNs - heardNs < replica.settings.electionTimeoutNs() * 3 / 4;
+        return link != null && nowNs - heardNs < settings.electionTimeoutNs() * 3 / 4;
     }
 
     /** Sends by the leader's link. */
     void reply(PeerMessage message) {
         if (link != null) {
-            replica.peers.reply(link, message);
+            peers.reply(link, message);
         }
     }
 
@@ -59,7 +80,7 @@ final class Follower implements Role {
     void defer(long nowNs) {
         if (!deferred) {
             deferred = true;
-            campaignNs = Math.max(campaignNs, nowNs + replica.settings.electionTimeoutNs() / 4);
+            campaignNs = Math.max(campaignNs, nowNs + settings.electionTimeoutNs() / 4);
         }
     }
 
@@ -68,12 +89,12 @@ final class Follower implements Role {
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
         if (link != null && (ackDue || syncedIndex > ackedIndex)) {
             ackedIndex = syncedIndex;
-            replica.peers.reply(
+            peers.reply(
                     link,
                     new PeerMessage.Ack(
-                            store.term(), round, syncedIndex, replica.installer.restoredIndex(), replica.standing()));
+                            store.term(), round, syncedIndex, installer.restoredIndex(), history.standing()));
             if (ackDue) {
-                reply(replica.candidacy.fitness());
+                reply(candidacy.fitness());
             }
             ackDue = false;
         }
@@ -83,13 +104,13 @@ final class Follower implements Role {
     public void poll(long nowNs) {
         forward(nowNs);
         if (link != null && nowNs - nextAskNs >= 0) {
-            nextAskNs = nowNs + 2 * replica.settings.heartbeatNs();
-            replica.peers.tell(leader, new PeerMessage.StillLeading(store.term(), false));
+            nextAskNs = nowNs + 2 * settings.heartbeatNs();
+            peers.tell(leader, new PeerMessage.StillLeading(store.term(), false));
         }
         if (nowNs - campaignNs >= 0) {
-            replica.installer.abandon();
-            if (replica.candidacy.shouldStand(nowNs)) {
-                replica.campaign(false);
+            installer.abandon();
+            if (candidacy.shouldStand(nowNs)) {
+                roles.campaign();
             }
         }
     }
@@ -105,7 +126,7 @@ final class Follower implements Role {
     void onClose(Link closed) {
         if (closed.equals(link)) {
             link = null;
-            campaignNs = replica.platform.nanoTime() + turnNs();
+            campaignNs = platform.nanoTime() + turnNs();
         }
     }
 
@@ -117,49 +138,48 @@ final class Follower implements Role {
     }
 
     void onCommit(long index) {
-        replica.applier.commit(Math.min(index, verifiedIndex));
+        history.commit(Math.min(index, verifiedIndex));
     }
 
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {
         hear(from, via, offer.round());
         ackDue = true;
-        if (replica.installer.isReplacing()) {
+        if (installer.isReplacing()) {
             return;
         }
-        if (offer.index() <= replica.applier.commitIndex() || log.has(offer.index(), offer.indexTerm())) {
-            replica.installer.abandon();
+        if (offer.index() <= history.commitIndex() || log.has(offer.index(), offer.indexTerm())) {
+            installer.abandon();
             verifiedIndex = Math.max(verifiedIndex, offer.index());
         } else {
-            replica.installer.onOffer(via, offer.id());
+            installer.onOffer(via, offer.id());
         }
     }
 
     void onAppend(String from, Link via, PeerMessage.Append append) {
         hear(from, via, append.round());
         ackDue |= append.entries().capacity() == 0;
-        if (replica.installer.isReplacing()) {
+        if (installer.isReplacing()) {
             return;
         }
         if (append.prevIndex() >= log.baseIndex() && !log.has(append.prevIndex(), append.prevTerm())) {
             long index = Math.max(log.baseIndex(), log.lastNotAbove(append.prevIndex(), append.prevTerm()));
-            replica.peers.reply(
-                    via, new PeerMessage.Mismatch(store.term(), append.attempt(), index, log.termAt(index)));
+            peers.reply(via, new PeerMessage.Mismatch(store.term(), append.attempt(), index, log.termAt(index)));
             return;
         }
-        replica.installer.abandon();
+        installer.abandon();
         verifiedIndex = Math.max(verifiedIndex, take(append));
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);
-        replica.applier.commit(commitIndex);
-        if (append.admit() == replica.incarnation
+        history.commit(commitIndex);
+        if (append.admit() == history.incarnation
                 && !admitting
                 && !store.isAdmitted()
                 && verifiedIndex >= append.admitIndex()) {
             admitting = true;
-            replica.answerFrom(Math.min(commitIndex, append.admitIndex()));
+            roles.answerFrom(Math.min(commitIndex, append.admitIndex()));
             store.admit(from);
             store.whenSynced(() -> {
                 ackDue = true;
-                replica.platform.log("readmitted by " + from + " at entry " + append.admitIndex());
+                platform.log("readmitted by " + from + " at entry " + append.admitIndex());
             });
         }
     }
@@ -172,7 +192,7 @@ final class Follower implements Role {
                 throw new MalformedException("entry " + (index + 1) + " arrived damaged");
             }
             if (entry.index() > log.baseIndex() && !log.has(entry.index(), entry.term())) {
-                if (entry.index() <= replica.applier.commitIndex()) {
+                if (entry.index() <= history.commitIndex()) {
                     // Only a deposed leader can send this, and only to a node that has forgotten the later term.
                     if (!store.isAdmitted()) {
                         return index;
@@ -180,9 +200,9 @@ final class Follower implements Role {
                     throw new IllegalStateException(leader + " contradicts committed entry " + entry.index());
                 }
                 if (entry.index() <= log.lastIndex()) {
-                    replica.cutAfter(index);
+                    history.cutAfter(index);
                 }
-                replica.append(entry.term(), entry.timeMs(), entry.type(), entry.payload());
+                history.append(entry.term(), entry.timeMs(), entry.type(), entry.payload());
             }
             index++;
         }
@@ -192,34 +212,33 @@ final class Follower implements Role {
     private void hear(String from, Link via, long leaderRound) {
         if (!from.equals(leader)) {
             leader = from;
-            replica.onLeaderFound();
-            replica.installer.onLeaderFound();
-            replica.platform.log("following " + from + " in term " + store.term());
+            roles.onLeaderFound();
+            installer.onLeaderFound();
+            platform.log("following " + from + " in term " + store.term());
         }
         // A leader that wakes from a pause may answer a few questions before its heartbeat arrives, but no more.
         if (sideAnswers > 5 && via.equals(link)) {
-            replica.candidacy.onPacketLost();
+            candidacy.lostPackets++;
         }
         link = via;
         round = Math.max(round, leaderRound);
         sideAnswers = 0;
         trustLeader();
-        nextAskNs = heardNs + 3 * replica.settings.heartbeatNs();
+        nextAskNs = heardNs + 3 * settings.heartbeatNs();
     }
 
     private void trustLeader() {
         deferred = false;
-        heardNs = replica.platform.nanoTime();
-        campaignNs = heardNs + replica.settings.electionTimeoutNs() + turnNs();
+        heardNs = platform.nanoTime();
+        campaignNs = heardNs + settings.electionTimeoutNs() + turnNs();
     }
 
     /** Members stand in list order after the leader, which avoids both split votes and random waits. */
     private long turnNs() {
-        Membership members = replica.membership;
+        Membership members = history.membership;
         int turn = Math.floorMod(
-                members.placeOf(replica.name()) - members.placeOf(leader) - 1,
+                members.placeOf(settings.name()) - members.placeOf(leader) - 1,
                 members.current().size());
-        return (turn + (store.isAdmitted() ? 0 : 10)) * replica.settings.heartbeatNs()
-                + replica.candidacy.reluctanceNs();
+        return (turn + (store.isAdmitted() ? 0 : 10)) * settings.heartbeatNs() + candidacy.reluctanceNs();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
@@ -22,7 +23,11 @@ final class GroupClock {
 
     private record Reading(long offsetMs, long takenMs) {}
 
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Applier applier;
     private final long originNs;
     private final Map<String, Reading> readings = new HashMap<>();
     private long nextAskMs;
@@ -34,9 +39,13 @@ final class GroupClock {
 
     private long seenMs;
 
-    GroupClock(Replica replica) {
-        this.replica = replica;
-        this.originNs = replica.platform.nanoTime();
+    GroupClock(Platform platform, Settings settings, History history, Peers peers, Applier applier) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.applier = applier;
+        this.originNs = platform.nanoTime();
     }
 
     void poll(long nowNs) {
@@ -44,14 +53,14 @@ final class GroupClock {
         noticeEntries(nowMs);
         if (nowMs >= nextAskMs) {
             nextAskMs = nowMs + ASK_EVERY_MS;
-            replica.peers.broadcast(new PeerMessage.AskTime(nowMs));
+            peers.broadcast(new PeerMessage.AskTime(nowMs));
             agree(nowMs);
         }
     }
 
     /** This comes before any request for a vote on the link, so a winner has read the clocks of all its voters. */
     void onConnected(String name) {
-        replica.peers.tell(name, new PeerMessage.AskTime(nowMs()));
+        peers.tell(name, new PeerMessage.AskTime(nowMs()));
     }
 
     /** The peer read its clock at some moment of the round trip. Of those, take the one that fits this node's best. */
@@ -66,7 +75,7 @@ final class GroupClock {
     }
 
     void onElected() {
-        stampedMs = replica.applier.lastTimeMs();
+        stampedMs = applier.lastTimeMs();
         agree(nowMs());
     }
 
@@ -87,18 +96,18 @@ final class GroupClock {
 
     /** Zero without a majority of clocks, since nothing then says whose is wrong. */
     private long ownAheadMs() {
-        Reading own = readings.get(replica.name());
-        return own == null || sortedOffsetsMs().size() < replica.membership.majority() ? 0 : own.offsetMs - offsetMs;
+        Reading own = readings.get(settings.name());
+        return own == null || sortedOffsetsMs().size() < history.membership.majority() ? 0 : own.offsetMs - offsetMs;
     }
 
     /** Two middle clocks are told apart by the log's time, which also runs on alone while most clocks are unknown. */
     private void agree(long nowMs) {
         noticeEntries(nowMs);
         readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
-        readings.put(replica.name(), new Reading(ownOffsetMs(nowMs), nowMs));
+        readings.put(settings.name(), new Reading(ownOffsetMs(nowMs), nowMs));
         List<Long> offsetsMs = sortedOffsetsMs();
-        long logOffsetMs = replica.applier.lastTimeMs() - seenMs;
-        if (offsetsMs.size() < replica.membership.majority()) {
+        long logOffsetMs = applier.lastTimeMs() - seenMs;
+        if (offsetsMs.size() < history.membership.majority()) {
             offsetMs = logOffsetMs;
             return;
         }
@@ -108,7 +117,7 @@ final class GroupClock {
     }
 
     private List<Long> sortedOffsetsMs() {
-        return replica.membership.current().stream()
+        return history.membership.current().stream()
                 .map(Member::name)
                 .map(readings::get)
                 .filter(Objects::nonNull)
@@ -118,18 +127,18 @@ final class GroupClock {
     }
 
     private void noticeEntries(long nowMs) {
-        if (seenIndex != replica.log.lastIndex()) {
-            seenIndex = replica.log.lastIndex();
+        if (seenIndex != history.log.lastIndex()) {
+            seenIndex = history.log.lastIndex();
             seenMs = nowMs;
         }
     }
 
     private long ownOffsetMs(long nowMs) {
-        return replica.platform.epochMillis() - nowMs;
+        return platform.epochMillis() - nowMs;
     }
 
     private long nowMs() {
-        return elapsedMs(replica.platform.nanoTime());
+        return elapsedMs(platform.nanoTime());
     }
 
     private long elapsedMs(long nowNs) {

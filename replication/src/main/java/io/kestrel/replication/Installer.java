@@ -1,6 +1,7 @@
 package io.kestrel.replication;
 
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Writer;
 import java.io.IOException;
@@ -14,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * own, if entries that it has applied may have been given up.
  */
 final class Installer {
-    private final Replica replica;
+    private final Platform platform;
+    private final History history;
+    private final Snapshots snapshots;
+    private final Peers peers;
+    private final Applier applier;
+    private final Compactor compactor;
     private Snapshots.@Nullable Partial partial;
     private @Nullable Link source;
     private long id;
@@ -24,8 +30,13 @@ final class Installer {
 
     private boolean rewinding;
 
-    Installer(Replica replica) {
-        this.replica = replica;
+    Installer(Platform platform, History history, Peers peers, Applier applier, Compactor compactor) {
+        this.platform = platform;
+        this.history = history;
+        this.snapshots = history.snapshots;
+        this.peers = peers;
+        this.applier = applier;
+        this.compactor = compactor;
     }
 
     boolean isBusy() {
@@ -42,26 +53,25 @@ final class Installer {
      * to be committed. The node goes back to its snapshot, and applies again only what that leader commits.
      */
     void onLeaderFound() {
-        if (Eras.of(replica.term()) <= Eras.of(replica.log.lastTerm())
-                || replica.applier.commitIndex() <= replica.snapshots.valid().index()
+        if (Eras.of(history.term()) <= Eras.of(history.log.lastTerm())
+                || history.commitIndex() <= snapshots.valid().index()
                 || isReplacing()) {
             return;
         }
-        Snapshots.Partial file = replica.snapshots.begin();
+        Snapshots.Partial file = snapshots.begin();
         partial = file;
         rewinding = true;
         // A snapshot that is being renamed becomes the valid one first.
         file.append(ByteBuffer.allocate(0), () -> {
-            replica.applier.settle();
+            applier.settle();
             try {
-                replica.applier.rewindTo(replica.snapshots.reload());
+                applier.rewindTo(snapshots.reload());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
             rewinding = false;
             abandon();
-            replica.platform.log(
-                    "went back to entry " + replica.applier.appliedIndex() + ", because an admission was forced");
+            platform.log("went back to entry " + applier.appliedIndex() + ", because an admission was forced");
         });
     }
 
@@ -75,13 +85,13 @@ final class Installer {
             return;
         }
         // An image that is being taken must be read to its end, because this fetch may yet be abandoned.
-        if (replica.snapshots.isReadingImage()) {
+        if (snapshots.isReadingImage()) {
             return;
         }
         source = link;
         id = offeredId;
-        partial = replica.snapshots.begin();
-        replica.peers.reply(link, new PeerMessage.FetchSnapshot(id, 0));
+        partial = snapshots.begin();
+        peers.reply(link, new PeerMessage.FetchSnapshot(id, 0));
     }
 
     /** Gives up a fetch whose leader is gone or no longer offers it. One that is already in memory must finish. */
@@ -97,11 +107,11 @@ final class Installer {
         if (message instanceof PeerMessage.SnapshotPiece piece) {
             onPiece(link, piece);
         } else if (message instanceof PeerMessage.FetchSnapshot fetch) {
-            replica.snapshots.read(fetch.id(), fetch.offset(), bytes -> {
+            snapshots.read(fetch.id(), fetch.offset(), bytes -> {
                 if (bytes.isEmpty()) {
                     replaceIfValid(fetch.id());
                 }
-                replica.peers.reply(
+                peers.reply(
                         link,
                         new PeerMessage.SnapshotPiece(
                                 fetch.id(),
@@ -115,8 +125,8 @@ final class Installer {
     }
 
     private void replaceIfValid(long snapshotId) {
-        if (snapshotId == replica.snapshots.valid().id() && !replica.snapshots.isBusy()) {
-            replica.compactor.requestSnapshot();
+        if (snapshotId == snapshots.valid().id() && !snapshots.isBusy()) {
+            compactor.requestSnapshot();
         }
     }
 
@@ -136,7 +146,7 @@ final class Installer {
         } else {
             file.append(
                     ByteBuffer.wrap(Writer.copyOf(piece.bytes()).byteArray()),
-                    () -> replica.peers.reply(link, new PeerMessage.FetchSnapshot(id, file.size())));
+                    () -> peers.reply(link, new PeerMessage.FetchSnapshot(id, file.size())));
         }
     }
 
@@ -144,30 +154,29 @@ final class Installer {
         if (restored != null) {
             return;
         }
-        replica.applier.settle();
+        applier.settle();
         Snapshot snapshot;
         try {
             snapshot = file.restore();
         } catch (SnapshotFile.DamagedException e) {
-            replica.platform.log("the fetched copy is bad: " + e.getMessage());
-            replica.peers.reply(link, new PeerMessage.SnapshotBad(id));
+            platform.log("the fetched copy is bad: " + e.getMessage());
+            peers.reply(link, new PeerMessage.SnapshotBad(id));
             abandon();
             return;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         restored = snapshot;
-        replica.applier.skipTo(snapshot);
-        if (replica.log.lastIndex() > snapshot.index()) {
+        applier.skipTo(snapshot);
+        if (history.log.lastIndex() > snapshot.index()) {
             // The log lacks the snapshot's last entry, so whatever follows that index was never committed.
-            replica.cutAfter(snapshot.index());
+            history.cutAfter(snapshot.index());
         }
         file.validate(snapshot, () -> {
-            replica.store.restartAfter(snapshot.index(), snapshot.term());
-            replica.membership.restartAfter(snapshot);
+            history.restartAfter(snapshot);
             restored = null;
             partial = null;
-            replica.platform.log("installed a snapshot at " + snapshot.index());
+            platform.log("installed a snapshot at " + snapshot.index());
         });
     }
 }

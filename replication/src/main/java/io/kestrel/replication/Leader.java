@@ -1,17 +1,20 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
 final class Leader implements Role {
@@ -19,15 +22,21 @@ final class Leader implements Role {
 
     final Succession succession;
 
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Applier applier;
+    private final Agreement agreement;
+    private final GroupClock clock;
+    private final Consumer<String> stepDown;
     private final Log log;
-    private final Map<String, Progress> followers = new LinkedHashMap<>();
+    /** A list that is walked by index, since every turn does so several times and an iterator would be garbage. */
+    private final List<Progress> followers = new ArrayList<>();
+
     private final Deque<Confirmation> confirmations = new ArrayDeque<>();
     private final long firstIndex;
-
     private final long startNs;
-    /** The same as an array, since every turn goes through them several times, and an iterator would be garbage. */
-    private Progress[] each = {};
 
     private long round = 1;
     private long nextHeartbeatNs;
@@ -42,18 +51,35 @@ final class Leader implements Role {
     private long excusedUntilNs;
 
     /** {@code unanimous} holds the voters if the election needed them all, and is otherwise empty. */
-    Leader(Replica replica, Map<String, PeerMessage.Standing> unanimous) {
-        this.replica = replica;
-        this.log = replica.log;
-        this.startNs = replica.platform.nanoTime();
-        replica.clock.onElected();
+    Leader(
+            Platform platform,
+            Settings settings,
+            History history,
+            Peers peers,
+            Applier applier,
+            Agreement agreement,
+            GroupClock clock,
+            Candidacy candidacy,
+            Consumer<String> stepDown,
+            Map<String, PeerMessage.Standing> unanimous) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.applier = applier;
+        this.agreement = agreement;
+        this.clock = clock;
+        this.stepDown = stepDown;
+        this.log = history.log;
+        this.startNs = platform.nanoTime();
+        clock.onElected();
         this.nextHeartbeatNs = startNs;
         this.excusedUntilNs = startNs;
         this.caughtUpNs = startNs;
-        this.firstIndex = appendMembers(replica.membership.current());
-        this.succession = new Succession(replica, followers.values(), firstIndex);
+        this.firstIndex = appendMembers(history.membership.current());
+        this.succession = new Succession(platform, settings, history, peers, applier, candidacy, followers, firstIndex);
         unanimous.forEach((name, voter) -> {
-            Progress follower = followers.get(name);
+            Progress follower = find(name);
             if (follower != null) {
                 follower.vouched = voter.incarnation();
                 follower.standing = voter;
@@ -63,7 +89,7 @@ final class Leader implements Role {
 
     /** Whether it has applied all earlier terms, its state is endorsed and undisputed, and it is not handing over. */
     boolean isReady() {
-        return endorsed && !replica.agreement.isDisputed() && !succession.isYielding();
+        return endorsed && !agreement.isDisputed() && !succession.isYielding();
     }
 
     /**
@@ -74,17 +100,17 @@ final class Leader implements Role {
         if (endorsed) {
             return;
         }
-        if (replica.applier.appliedIndex() < firstIndex) {
+        if (applier.appliedIndex() < firstIndex) {
             caughtUpNs = nowNs;
             return;
         }
-        long confirmedIndex = replica.agreement.confirmed().index();
+        long confirmedIndex = agreement.confirmed().index();
         endorsed = confirmedIndex >= firstIndex || (confirmedIndex > 0 && isMajorityReplaying());
     }
 
     /** Whether a majority has had time to apply this term's first entry, is still there, and has not done so. */
     private boolean isMajorityReplaying() {
-        long graceNs = replica.settings.electionTimeoutNs() / 2;
+        long graceNs = settings.electionTimeoutNs() / 2;
         return hasMajority(follower -> follower.heardNs - caughtUpNs > graceNs)
                 && !hasMajority(follower -> follower.fitness.appliedIndex() >= firstIndex);
     }
@@ -99,7 +125,7 @@ final class Leader implements Role {
     }
 
     void confirm(Runnable action) {
-        confirmations.addLast(new Confirmation(round + 1, replica.applier.commitIndex(), action));
+        confirmations.addLast(new Confirmation(round + 1, history.commitIndex(), action));
     }
 
     @Override
@@ -107,17 +133,17 @@ final class Leader implements Role {
         if (hasMajority(follower -> follower.counts() && follower.isHeard(nowNs))) {
             excusable = true;
         } else if (nowNs - excusedUntilNs >= 0) {
-            replica.stepDown("it cannot hear a majority of admitted members");
+            stepDown.accept("it cannot hear a majority of admitted members");
             return;
         }
-        if (replica.isDiskStuck(nowNs)) {
-            replica.stepDown("its disk is stuck");
+        if (history.isDiskStuck(nowNs)) {
+            stepDown.accept("its disk is stuck");
             return;
         }
         if (nowNs - nextCheckNs >= 0
-                && checkIndex <= replica.applier.commitIndex()
+                && checkIndex <= history.commitIndex()
                 && !succession.isYielding()
-                && replica.agreement.confirmed().index() < Math.max(commandIndex, firstIndex)) {
+                && agreement.confirmed().index() < Math.max(commandIndex, firstIndex)) {
             appendCheck();
         }
         boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;
@@ -126,12 +152,10 @@ final class Leader implements Role {
         }
         forward(nowNs);
         if (roundWanted || nowNs - nextHeartbeatNs >= 0) {
-            nextHeartbeatNs = nowNs + replica.settings.heartbeatNs();
-            followers.values().forEach(follower -> follower.sendHeartbeat(round));
+            nextHeartbeatNs = nowNs + settings.heartbeatNs();
+            followers.forEach(follower -> follower.sendHeartbeat(round));
         }
-        if (!endorsed
-                && !replica.agreement.isDisputed()
-                && nowNs - caughtUpNs > 3 * replica.settings.electionTimeoutNs()) {
+        if (!endorsed && !agreement.isDisputed() && nowNs - caughtUpNs > 3 * settings.electionTimeoutNs()) {
             succession.onUnendorsed(nowNs);
         }
         succession.poll(nowNs);
@@ -140,14 +164,14 @@ final class Leader implements Role {
     @Override
     public void forward(long nowNs) {
         sending = false;
-        for (Progress follower : each) {
-            sending |= follower.sendEntries(round, nowNs);
+        for (int i = 0; i < followers.size(); i++) {
+            sending |= followers.get(i).sendEntries(round, nowNs);
         }
     }
 
     void shareCommit(long nowNs) {
-        if (replica.applier.commitIndex() == log.lastIndex()) {
-            followers.values().forEach(follower -> follower.sendCommit(nowNs));
+        if (history.commitIndex() == log.lastIndex()) {
+            followers.forEach(follower -> follower.sendCommit(nowNs));
         }
     }
 
@@ -155,7 +179,7 @@ final class Leader implements Role {
     public void onStall(long nowNs) {
         if (excusable) {
             excusable = false;
-            excusedUntilNs = nowNs + replica.settings.electionTimeoutNs() / 4;
+            excusedUntilNs = nowNs + settings.electionTimeoutNs() / 4;
         }
     }
 
@@ -163,7 +187,7 @@ final class Leader implements Role {
     void runConfirmed() {
         while (!confirmations.isEmpty()) {
             Confirmation next = confirmations.getFirst();
-            if (replica.applier.finishedIndex() < next.index
+            if (applier.finishedIndex() < next.index
                     || !hasMajority(follower -> follower.standing.admitted() && follower.round >= next.round)) {
                 return;
             }
@@ -172,48 +196,49 @@ final class Leader implements Role {
     }
 
     void onAck(String from, PeerMessage.Ack ack) {
-        Progress follower = followers.get(from);
+        Progress follower = find(from);
         if (follower == null) {
             return;
         }
-        follower.onAck(ack, replica.platform.nanoTime());
+        follower.onAck(ack, platform.nanoTime());
         if (!ack.follower().admitted() && follower.admitIndex == 0) {
             follower.admitIndex = follower.counts() ? firstIndex : appendCheck();
         }
         // That follower needs this node's output before it can acknowledge anything, so waiting for it would deadlock.
-        replica.applier.commit(Math.min(ack.restoredIndex(), log.lastIndex()));
+        history.commit(Math.min(ack.restoredIndex(), log.lastIndex()));
     }
 
     void onNews(String from, PeerMessage news) {
-        Progress follower = followers.get(from);
+        Progress follower = find(from);
         if (follower != null && news instanceof PeerMessage.Fitness fitness) {
             follower.fitness = fitness;
         } else if (follower != null && news instanceof PeerMessage.Reach reach) {
             follower.reach = reach;
-            follower.reachNs = replica.platform.nanoTime();
+            follower.reachNs = platform.nanoTime();
         }
     }
 
     void onMismatch(String from, PeerMessage.Mismatch mismatch) {
-        Progress follower = followers.get(from);
+        Progress follower = find(from);
         if (follower != null) {
             follower.onMismatch(mismatch);
         }
     }
 
     void onConnected(String name) {
-        Progress follower = followers.get(name);
+        Progress follower = find(name);
         if (follower != null) {
             follower.onConnected();
             follower.sendHeartbeat(round);
         }
     }
 
-    /** The index after which some live follower still needs the log. */
-    long neededAfter(long nowNs) {
+    @Override
+    public long neededAfter(long nowNs) {
         long needed = Long.MAX_VALUE;
-        for (Progress follower : each) {
-            if (nowNs - follower.heardNs < replica.settings.stuckDiskNs() * 4) {
+        for (int i = 0; i < followers.size(); i++) {
+            Progress follower = followers.get(i);
+            if (nowNs - follower.heardNs < settings.stuckDiskNs() * 4) {
                 needed = Math.min(needed, follower.neededAfter());
             }
         }
@@ -223,48 +248,50 @@ final class Leader implements Role {
     /** Returns why the members cannot change so, or empty once the change is in the log. */
     String changeMembers(List<Member> members) {
         Set<String> before =
-                replica.membership.current().stream().map(Member::name).collect(Collectors.toSet());
+                history.membership.current().stream().map(Member::name).collect(Collectors.toSet());
         Set<String> after = members.stream().map(Member::name).collect(Collectors.toSet());
         long kept = after.stream().filter(before::contains).count();
         long healthy = 1
-                + followers.values().stream()
+                + followers.stream()
                         .filter(follower -> after.contains(follower.name) && succession.isHealthy(follower))
                         .count();
-        if (replica.membership.changedAt() > replica.applier.commitIndex()) {
+        if (history.membership.changedAt() > history.commitIndex()) {
             return "the last change of members is not yet committed";
         } else if (after.size() != members.size() || before.size() + after.size() - 2 * kept > 1) {
             return "add or remove one member at a time";
-        } else if (!after.contains(replica.name())) {
+        } else if (!after.contains(settings.name())) {
             return "hand over leadership before removing the leader";
         } else if (healthy <= after.size() / 2) {
             return "only " + healthy + " of the " + after.size() + " members would be admitted and live";
         }
         members.stream()
-                .filter(member -> !replica.membership.current().contains(member))
-                .forEach(replica.peers::locate);
+                .filter(member -> !history.membership.current().contains(member))
+                .forEach(peers::locate);
         appendMembers(members);
         return "";
     }
 
     void measure(Readings out) {
         out.add(Metric.QUEUE_ITEMS, "confirmations", confirmations.size());
-        for (Progress follower : each) {
+        for (Progress follower : followers) {
             out.add(Metric.FOLLOWER_LAG_BYTES, follower.name, log.bytesAfter(follower.syncedIndex));
         }
     }
 
     void commit(long nowNs) {
-        long before = replica.applier.commitIndex();
-        long own = replica.store.isAdmitted() ? replica.store.syncedIndex() : 0;
+        long before = history.commitIndex();
+        long own = history.store.isAdmitted() ? history.store.syncedIndex() : 0;
         long best = Math.max(before, syncedByMajority(own, own));
-        for (Progress follower : each) {
+        for (int i = 0; i < followers.size(); i++) {
+            Progress follower = followers.get(i);
             if (follower.syncedIndex > best) {
                 best = Math.max(best, syncedByMajority(follower.syncedIndex, own));
             }
         }
         if (best > before && best >= firstIndex) {
-            replica.applier.commit(best);
-            for (Progress follower : each) {
+            history.commit(best);
+            for (int i = 0; i < followers.size(); i++) {
+                Progress follower = followers.get(i);
                 follower.spare = follower.syncedIndex < best;
             }
             if (before < firstIndex) {
@@ -276,47 +303,56 @@ final class Leader implements Role {
 
     private long syncedByMajority(long index, long own) {
         int holders = own >= index ? 1 : 0;
-        for (Progress follower : each) {
+        for (int i = 0; i < followers.size(); i++) {
+            Progress follower = followers.get(i);
             if (follower.standing.admitted() && follower.syncedIndex >= index) {
                 holders++;
             }
         }
-        return holders >= replica.membership.majority() ? index : 0;
+        return holders >= history.membership.majority() ? index : 0;
     }
 
     private boolean hasMajority(Predicate<Progress> agrees) {
         int count = 1;
-        for (Progress follower : each) {
-            count += agrees.test(follower) ? 1 : 0;
+        for (int i = 0; i < followers.size(); i++) {
+            count += agrees.test(followers.get(i)) ? 1 : 0;
         }
-        return count >= replica.membership.majority();
+        return count >= history.membership.majority();
+    }
+
+    private @Nullable Progress find(String name) {
+        for (int i = 0; i < followers.size(); i++) {
+            if (followers.get(i).name.equals(name)) {
+                return followers.get(i);
+            }
+        }
+        return null;
     }
 
     private long appendMembers(List<Member> members) {
-        followers.keySet().retainAll(members.stream().map(Member::name).toList());
+        followers.removeIf(follower -> members.stream().map(Member::name).noneMatch(follower.name::equals));
         for (Member member : members) {
-            if (!member.name().equals(replica.name())) {
+            if (!member.name().equals(settings.name()) && find(member.name()) == null) {
                 // Only the election vouches for a member that has not yet answered, so adding one buys no time.
-                followers.computeIfAbsent(member.name(), name -> new Progress(replica, name, log.lastIndex(), startNs));
+                followers.add(new Progress(settings, history, peers, member.name(), log.lastIndex(), startNs));
             }
         }
-        each = followers.values().toArray(Progress[]::new);
+
         return noteCheck(append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members))));
     }
 
     private long appendCheck() {
-        Check check = new Check(replica.agreement.confirmed(), replica.applier.commitIndex());
-
+        Check check = new Check(agreement.confirmed(), history.commitIndex());
         return noteCheck(append(Entry.CHECK, Check.CODEC.encode(check)));
     }
 
     private long noteCheck(long index) {
         checkIndex = index;
-        nextCheckNs = replica.platform.nanoTime() + replica.settings.electionTimeoutNs();
+        nextCheckNs = platform.nanoTime() + settings.electionTimeoutNs();
         return index;
     }
 
     private long append(int type, DirectBuffer payload) {
-        return replica.append(replica.store.term(), replica.clock.stamp(), type, payload);
+        return history.append(history.term(), clock.stamp(), type, payload);
     }
 }

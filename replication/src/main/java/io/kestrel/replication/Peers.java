@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Dialer;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Writer;
@@ -20,8 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class Peers {
     private static final long IDLE_NS = 500_000_000;
 
-    private final Replica replica;
+    interface Listener {
+        void onConnected(String name);
+
+        void onMessage(String from, Link link, PeerMessage message);
+    }
+
+    private final Platform platform;
+    private final Settings settings;
+    private final Membership membership;
     private final Key key;
+    private final Listener listener;
     private final Writer out = new Writer();
     private final Map<String, Peer> peers = new LinkedHashMap<>();
 
@@ -32,10 +42,13 @@ final class Peers {
     private List<Member> located = List.of();
     private List<Peer> polled = List.of();
 
-    Peers(Replica replica, Key key) {
-        this.replica = replica;
+    Peers(Platform platform, Settings settings, Membership membership, Key key, Listener listener) {
+        this.platform = platform;
+        this.settings = settings;
+        this.membership = membership;
         this.key = key;
-        replica.settings.members().forEach(member -> addresses.put(member.name(), member.address()));
+        this.listener = listener;
+        settings.members().forEach(member -> addresses.put(member.name(), member.address()));
     }
 
     /** The members, at their best known addresses. */
@@ -55,11 +68,11 @@ final class Peers {
     }
 
     void poll(long nowNs) {
-        if (!dialled.equals(replica.membership.current())) {
+        if (!dialled.equals(membership.current())) {
             redraw();
         }
         // Comparing a list with an equal one, and not with itself, would make an iterator at every turn.
-        dialled = replica.membership.current();
+        dialled = membership.current();
         for (int i = 0; i < polled.size(); i++) {
             polled.get(i).poll(nowNs);
         }
@@ -70,7 +83,7 @@ final class Peers {
         Peer peer = peers.get(name);
         if (peer != null && !peer.waiting) {
             peer.waiting = true;
-            peer.askedNs = replica.platform.nanoTime();
+            peer.askedNs = platform.nanoTime();
         }
         tell(name, message);
     }
@@ -102,7 +115,7 @@ final class Peers {
     }
 
     private void redraw() {
-        dialled = replica.membership.current();
+        dialled = membership.current();
         located = dialled.stream()
                 .map(member -> new Member(member.name(), addresses.getOrDefault(member.name(), member.address())))
                 .toList();
@@ -114,7 +127,7 @@ final class Peers {
             return stale;
         });
         for (Member member : located) {
-            if (!member.name().equals(replica.name())) {
+            if (!member.name().equals(settings.name())) {
                 peers.computeIfAbsent(member.name(), name -> new Peer(member));
             }
         }
@@ -129,13 +142,13 @@ final class Peers {
 
         Peer(Member member) {
             this.member = member;
-            this.askedNs = replica.platform.nanoTime();
-            this.dialer = new Dialer(replica.platform, member.address(), key, this);
+            this.askedNs = platform.nanoTime();
+            this.dialer = new Dialer(platform, member.address(), key, this);
         }
 
         void poll(long nowNs) {
             dialer.poll(nowNs);
-            if (waiting && dialer.link() != null && nowNs - askedNs > replica.settings.stuckDiskNs()) {
+            if (waiting && dialer.link() != null && nowNs - askedNs > settings.stuckDiskNs()) {
                 waiting = false;
                 dialer.redial();
             } else if (!waiting && dialer.link() != null && nowNs - askedNs > IDLE_NS) {
@@ -146,15 +159,15 @@ final class Peers {
         @Override
         public void onOpen(Link link) {
             waiting = false;
-            Member self = new Member(replica.name(), requireNonNull(addresses.get(replica.name())));
-            reply(link, new PeerMessage.Hello(replica.settings.groupStamp(), self, member.name()));
-            replica.onConnected(member.name());
+            Member self = new Member(settings.name(), requireNonNull(addresses.get(settings.name())));
+            reply(link, new PeerMessage.Hello(settings.groupStamp(), self, member.name()));
+            listener.onConnected(member.name());
         }
 
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
             waiting = false;
-            replica.inbox.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
+            listener.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
         }
 
         @Override

@@ -35,7 +35,9 @@ final class Progress {
     /** Whether the last commit did without it. Larger batches then save it, the leader and a shared disk work. */
     boolean spare;
 
-    private final Replica replica;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
     private final Log log;
     private long sentIndex;
     private long attempt;
@@ -45,9 +47,11 @@ final class Progress {
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
 
-    Progress(Replica replica, String name, long sentIndex, long heardNs) {
-        this.replica = replica;
-        this.log = replica.log;
+    Progress(Settings settings, History history, Peers peers, String name, long sentIndex, long heardNs) {
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.log = history.log;
         this.name = name;
         this.sentIndex = sentIndex;
         this.windowStart = sentIndex;
@@ -65,14 +69,14 @@ final class Progress {
      * on its own link count too.
      */
     boolean isHeard(long nowNs) {
-        long timeoutNs = replica.settings.electionTimeoutNs();
+        long timeoutNs = settings.electionTimeoutNs();
         return nowNs - heardNs < 3 * timeoutNs
                 || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * timeoutNs);
     }
 
     /** The index after which it needs the leader's log. */
     long neededAfter() {
-        return needsSnapshot() ? replica.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+        return needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
     }
 
     void onAck(PeerMessage.Ack ack, long nowNs) {
@@ -107,7 +111,7 @@ final class Progress {
 
     /** Sends what the follower lacks, as far as its link and its disk keep up. Returns whether more could go. */
     boolean sendEntries(long leaderRound, long nowNs) {
-        Link link = replica.peers.link(name);
+        Link link = peers.link(name);
         if (link == null
                 || needsSnapshot()
                 || sentIndex == log.lastIndex()
@@ -125,18 +129,18 @@ final class Progress {
 
     void sendCommit(long nowNs) {
         if (toldCommitIndex < sentIndex && !isResting(nowNs)) {
-            toldCommitIndex = replica.applier.commitIndex();
-            replica.peers.tell(name, new PeerMessage.Commit(replica.store.term(), toldCommitIndex));
+            toldCommitIndex = history.commitIndex();
+            peers.tell(name, new PeerMessage.Commit(history.term(), toldCommitIndex));
         }
     }
 
     void sendHeartbeat(long leaderRound) {
         if (needsSnapshot()) {
-            Snapshot snapshot = replica.snapshots.valid();
-            replica.peers.ask(
+            Snapshot snapshot = history.snapshots.valid();
+            peers.ask(
                     name,
                     new PeerMessage.OfferSnapshot(
-                            replica.store.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term()));
+                            history.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term()));
         } else {
             send(leaderRound, 0, NOTHING);
         }
@@ -156,15 +160,15 @@ final class Progress {
     }
 
     private void send(long leaderRound, int salt, DirectBuffer entries) {
-        long commitIndex = replica.applier.commitIndex();
+        long commitIndex = history.commitIndex();
         toldCommitIndex = commitIndex;
         // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
         // it has forgotten can still matter. A unanimous election proves the same.
         boolean admit = admitIndex > 0 && (commitIndex >= admitIndex || standing.incarnation() == vouched);
-        replica.peers.ask(
+        peers.ask(
                 name,
                 new PeerMessage.Append(
-                        replica.store.term(),
+                        history.term(),
                         sentIndex,
                         log.termAt(sentIndex),
                         commitIndex,

@@ -5,50 +5,43 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
-import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
- * One member of a Raft group. It runs its role and changes role; it owns no thread, socket, file or clock.
+ * One member of a Raft group. It puts the parts together and runs their cycle; it owns no thread, socket, file or clock.
  */
 public final class Replica implements Leadership {
     /** The largest body of a command, which leaves room in a frame for the headers around it. */
     public static final int MAX_BODY_BYTES = Link.MAX_FRAME_BYTES / 2;
 
     final Platform platform;
-    final Settings settings;
-    final long incarnation;
-    final Snapshots snapshots;
-    final Store store;
-    final Log log;
-    final Membership membership;
+    final History history;
     final Agreement agreement;
     final Peers peers;
-    final Installer installer;
     final Applier applier;
-    final Compactor compactor;
-    final Inbox inbox;
+    final Installer installer;
     final GroupClock clock;
-    final Candidacy candidacy = new Candidacy(this);
+    final Candidacy candidacy;
+    final Roles roles;
 
+    private final Settings settings;
     private final StateMachine machine;
-    private final ReplicaMetrics metrics = new ReplicaMetrics();
+    private final Store store;
+    private final Log log;
+    private final Snapshots snapshots;
+    private final Compactor compactor;
+    private final Inbox inbox;
+    private final Handovers handovers;
 
-    private Role role;
     private long lastCycleNs;
-    private int leaderlessTerms;
-    private boolean forced;
     private boolean stopping;
-    private long answersFromIndex;
-    private String waitingFor = "a leader";
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
     public Replica(Platform platform, Settings settings, Key key, Disk disk, Scratchpad pad, StateMachine machine)
@@ -56,7 +49,7 @@ public final class Replica implements Leadership {
         this.platform = platform;
         this.settings = settings;
         this.machine = machine;
-        this.incarnation = platform.random().nextLong(1, Long.MAX_VALUE);
+        long incarnation = platform.random().nextLong(1, Long.MAX_VALUE);
         Witness witness = new Witness(pad);
         try {
             StoreLoader.checkOwner(settings, disk);
@@ -67,17 +60,21 @@ public final class Replica implements Leadership {
             throw e;
         }
         log = store.log;
-        membership = new Membership(settings.members(), snapshots.valid(), log);
-        agreement = new Agreement(membership);
-        peers = new Peers(this, key);
-        installer = new Installer(this);
-        applier = new Applier(platform, machine, log, agreement, peers::broadcast);
+        history = new History(settings, store, snapshots, incarnation);
+        agreement = new Agreement(history.membership);
+        peers = new Peers(platform, settings, history.membership, key, new Dialled());
+        applier = new Applier(platform, machine, history, agreement, peers::broadcast);
         applier.startFrom(snapshots.valid());
-        compactor = new Compactor(this);
-        inbox = new Inbox(this);
-        clock = new GroupClock(this);
+        Turns turns = new Turns(platform, settings, peers);
+        compactor = new Compactor(platform, settings, history, applier, agreement, turns);
+        installer = new Installer(platform, history, peers, applier, compactor);
+        clock = new GroupClock(platform, settings, history, peers, applier);
+        candidacy = new Candidacy(platform, settings, history, applier, installer);
+        roles = new Roles(platform, settings, history, peers, applier, agreement, clock, installer, candidacy);
+        handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
+        Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
+        inbox = new Inbox(platform, settings, history, peers, agreement, clock, turns, installer, voter, roles);
         lastCycleNs = platform.nanoTime();
-        role = new Follower(this, electionWaitNs() + candidacy.reluctanceNs());
     }
 
     /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */
@@ -92,14 +89,14 @@ public final class Replica implements Leadership {
             return;
         }
         if (nowNs - lastCycleNs > 3 * settings.heartbeatNs()) {
-            role.onStall(nowNs);
+            roles.current().onStall(nowNs);
         }
         lastCycleNs = nowNs;
         peers.poll(nowNs);
         clock.poll(nowNs);
-        if (role instanceof Leader leader) {
+        if (roles.current() instanceof Leader leader) {
             leader.commit(nowNs);
-            machine.onCommit(applier.commitIndex(), nowNs);
+            machine.onCommit(history.commitIndex(), nowNs);
         }
     }
 
@@ -112,7 +109,7 @@ public final class Replica implements Leadership {
     public void forward(long nowNs) {
         if (!stopping) {
             store.flush();
-            role.forward(nowNs);
+            roles.current().forward(nowNs);
             platform.network().flush();
             applier.collect();
         }
@@ -124,17 +121,13 @@ public final class Replica implements Leadership {
             return false;
         }
         if (applier.isAtRest()) {
-            compactor.poll(role instanceof Leader leader ? leader.neededAfter(nowNs) : Long.MAX_VALUE);
+            if (!installer.isBusy()) {
+                compactor.poll(roles.current().neededAfter(nowNs), roles.hasLeader());
+            }
             snapshots.poll();
         }
         boolean more = !installer.isBusy() && applier.run();
-        if (role instanceof Leader leader) {
-            leader.seekEndorsement(nowNs);
-            if (leader.isReady()) {
-                forced = false;
-                leader.runConfirmed();
-            }
-        }
+        roles.onApplied(nowNs);
         return more;
     }
 
@@ -144,13 +137,9 @@ public final class Replica implements Leadership {
             return false;
         }
 
-        Role polled;
-        do {
-            polled = role;
-            polled.poll(nowNs);
-        } while (!polled.equals(role));
+        roles.poll(nowNs);
         store.flush();
-        return role instanceof Leader leader && leader.isSending();
+        return roles.current() instanceof Leader leader && leader.isSending();
     }
 
     /** Whether the machine holds just what has been delivered, and can be read without waiting. */
@@ -165,18 +154,9 @@ public final class Replica implements Leadership {
 
     /** Tells followers of a commit that no further entry will bring them. For a group whose followers have readers. */
     public void shareCommit(long nowNs) {
-        if (role instanceof Leader leader) {
+        if (roles.current() instanceof Leader leader) {
             leader.shareCommit(nowNs);
         }
-    }
-
-    /** Takes a frame from a link that a peer opened. */
-    public void onFrame(Link link, DirectBuffer frame) {
-        inbox.onFrame(link, frame);
-    }
-
-    public void onClose(Link link) {
-        inbox.onClose(link);
     }
 
     public String name() {
@@ -194,7 +174,7 @@ public final class Replica implements Leadership {
     /** The other members, and the leader: a node that is far behind may know only members who have since left. */
     public List<Member> repairSources() {
         Stream<Member> leader =
-                role instanceof Follower follower ? peers.find(follower.leader()).stream() : Stream.empty();
+                roles.current() instanceof Follower follower ? peers.find(follower.leader()).stream() : Stream.empty();
         return Stream.concat(members().stream(), leader)
                 .filter(member -> !member.name().equals(name()))
                 .distinct()
@@ -203,18 +183,17 @@ public final class Replica implements Leadership {
 
     @Override
     public boolean isLeading() {
-        return role instanceof Leader leader && leader.isReady() && !stopping;
+        return roles.current() instanceof Leader leader && leader.isReady() && !stopping;
     }
 
     /** Whether this node has been elected, or hears one that has. */
     public boolean hasLeader() {
-        return role instanceof Leader
-                || (role instanceof Follower follower && follower.hasLiveLeader(platform.nanoTime()));
+        return roles.hasLeader();
     }
 
     /** Whether this node hears a leader, and keeps up with it. */
     public boolean isFollowing() {
-        return role instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind();
+        return roles.current() instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind();
     }
 
     /** Gives a spare machine this node's snapshot and its whole log, committed or not. It blocks the loop. */
@@ -232,11 +211,16 @@ public final class Replica implements Leadership {
 
     /** A readmitted node votes as soon as it holds the log, and answers once it has applied that too. */
     public boolean isRecovering() {
-        return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < answersFromIndex;
+        return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < roles.answersFromIndex();
     }
 
-    public Candidacy candidacy() {
-        return candidacy;
+    public Handovers handovers() {
+        return handovers;
+    }
+
+    /** Takes the frames of links that peers open. */
+    public Inbox inbox() {
+        return inbox;
     }
 
     /** Whether the log is keeping up, so that new input is welcome. */
@@ -246,17 +230,17 @@ public final class Replica implements Leadership {
 
     /** Whether snapshots have fallen so far behind that the log must stop growing. */
     public boolean isLogFull() {
-        return log.bytesAfter(snapshots.valid().index()) > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
+        return history.isFull();
     }
 
     @Override
     public long propose(DirectBuffer command) {
-        return ((Leader) role).propose(command);
+        return ((Leader) roles.current()).propose(command);
     }
 
     @Override
     public void confirm(Runnable action) {
-        ((Leader) role).confirm(action);
+        ((Leader) roles.current()).confirm(action);
     }
 
     /** Carries out an operator's request. Returns why not, or empty. A change of members is then in the log. */
@@ -267,14 +251,14 @@ public final class Replica implements Leadership {
         } else if (request instanceof NodeMessage.HoldSnapshots) {
             return compactor.holdSnapshots() ? "" : name() + " is writing a snapshot";
         } else if (request instanceof NodeMessage.ForceAdmission) {
-            return force();
+            return roles.force();
         } else if (!isLeading()) {
             return name() + " is not the leader";
         } else if (request instanceof NodeMessage.TransferLeadership transfer) {
-            return transfer.to().equals(name()) ? "" : ((Leader) role).succession.begin(transfer.to());
+            return handovers.handOverTo(transfer.to());
         }
         return request instanceof NodeMessage.ChangeMembers change
-                ? ((Leader) role).changeMembers(change.members())
+                ? ((Leader) roles.current()).changeMembers(change.members())
                 : "";
     }
 
@@ -285,137 +269,32 @@ public final class Replica implements Leadership {
     }
 
     public void measure(Readings out) {
-        metrics.measure(this, out);
-    }
-
-    void onConnected(String name) {
-        clock.onConnected(name);
-        if (role instanceof Leader leader) {
-            leader.onConnected(name);
-        }
-    }
-
-    /** Adopts a higher term. Returns whether the term is the current one. */
-    boolean observe(long term) {
-        if (term > term()) {
-            if (role instanceof Leader) {
-                platform.log("stepping down, because term " + term + " has begun");
-            }
-            enterTerm(term, "");
-            follow(electionWaitNs());
-        }
-        return term == term();
-    }
-
-    void enterTerm(long term, String votedFor) {
-        store.vote(term, votedFor);
-        leaderlessTerms++;
-    }
-
-    void follow(long waitNs) {
-        role = new Follower(this, waitNs);
-    }
-
-    void campaign(boolean skipPreVote) {
-        metrics.campaigns++;
-        Candidate candidate = new Candidate(this);
-        role = candidate;
-        if (skipPreVote) {
-            candidate.stand();
-        }
-    }
-
-    void lead(Map<String, PeerMessage.Standing> unanimous) {
-        platform.log("elected in term " + term() + (unanimous.isEmpty() ? "" : " by all members"));
-        if (!store.isAdmitted()) {
-            store.admit(name());
-        }
-        metrics.electionsWon++;
-        role = new Leader(this, unanimous);
-        onLeaderFound();
-    }
-
-    void stepDown(String reason) {
-        platform.log("stepping down, because " + reason);
-        follow(electionWaitNs());
-    }
-
-    void onCampaignLost(String cause) {
-        waitingFor = cause;
-        follow(1 + platform.random().nextLong(settings.heartbeatNs()));
-    }
-
-    void onLeaderFound() {
-        leaderlessTerms = 0;
-        // An election alone admits no other member, so a forced leader may need to win again.
-        forced &= role instanceof Leader;
-        waitingFor = "a leader";
-    }
-
-    /** Doubles with each term that found no leader, so that a slow disk or network still elects one. */
-    long electionWaitNs() {
-        long waitNs = settings.electionTimeoutNs() << Math.min(Math.max(0, leaderlessTerms - 1), 4);
-        return waitNs + platform.random().nextLong(waitNs / 2);
-    }
-
-    void answerFrom(long index) {
-        answersFromIndex = index;
-    }
-
-    boolean isDiskStuck(long nowNs) {
-        return store.syncAgeNs(nowNs) > settings.stuckDiskNs();
-    }
-
-    boolean isStopping() {
-        return stopping;
-    }
-
-    String waitingFor() {
-        return waitingFor;
-    }
-
-    boolean isForced() {
-        return forced;
-    }
-
-    Role role() {
-        return role;
-    }
-
-    PeerMessage.Standing standing() {
-        return new PeerMessage.Standing(incarnation, store.isAdmitted(), store.lostData());
-    }
-
-    long append(long term, long timeMs, int type, DirectBuffer payload) {
-        long index = store.append(term, timeMs, type, payload);
-        membership.onAppend(log.entry(index));
-        return index;
-    }
-
-    void cutAfter(long index) {
-        store.cutAfter(index);
-        membership.cutAfter(index);
-    }
-
-    private String force() {
-        if (role instanceof Leader || (hasLeader() && store.isAdmitted())) {
-            return "the group has a leader, and " + name() + " is admitted";
-        }
-        platform.log("admitted by force, with entries through " + log.lastIndex());
-        if (!hasLeader()) {
-            observe(Eras.nextAfter(term(), platform.epochMillis()));
-        }
-        forced = true;
-        store.admit(name());
-        return "";
+        ReplicaMetrics.measure(this, out);
     }
 
     private void stopDiverged() {
         if (!stopping) {
             stopping = true;
+            inbox.stop();
             snapshots.discard(() -> {
                 throw new DivergedException(name(), agreement.contradictedIndex());
             });
+        }
+    }
+
+    /** Hears the links that this node has dialled. */
+    private final class Dialled implements Peers.Listener {
+        @Override
+        public void onConnected(String name) {
+            clock.onConnected(name);
+            if (roles.current() instanceof Leader leader) {
+                leader.onConnected(name);
+            }
+        }
+
+        @Override
+        public void onMessage(String from, Link link, PeerMessage message) {
+            inbox.onMessage(from, link, message);
         }
     }
 }

@@ -5,34 +5,36 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 
-/** Counts a replica's elections, and reads the metrics of its log. */
+/** Reads the metrics of a replica's elections and log. */
 final class ReplicaMetrics {
-    long campaigns;
-    long electionsWon;
+    private ReplicaMetrics() {}
 
-    void measure(Replica replica, Readings out) {
-        long lastIndex = replica.log.lastIndex();
-        long commitIndex = replica.applier.commitIndex();
+    static void measure(Replica replica, Readings out) {
+        long lastIndex = replica.history.log.lastIndex();
+        long commitIndex = replica.history.commitIndex();
         long appliedIndex = replica.applier.appliedIndex();
-        long snapshotIndex = replica.snapshots.valid().index();
+        long snapshotIndex = replica.history.snapshots.valid().index();
         out.readyIf(!replica.isRecovering() && !replica.applier.isFarBehind());
         out.add(Metric.TERM, replica.term());
         out.add(Metric.MEMBERS, replica.members().size());
-        out.add(Metric.CAMPAIGNS, campaigns);
-        out.add(Metric.ELECTIONS_WON, electionsWon);
+        out.add(Metric.CAMPAIGNS, replica.roles.campaigns);
+        out.add(Metric.ELECTIONS_WON, replica.roles.electionsWon);
         out.add(Metric.LOG_INDEX, "appended", lastIndex);
-        out.add(Metric.LOG_INDEX, "synced", replica.store.syncedIndex());
+        out.add(Metric.LOG_INDEX, "synced", replica.history.store.syncedIndex());
         out.add(Metric.LOG_INDEX, "committed", commitIndex);
         out.add(Metric.LOG_INDEX, "applied", appliedIndex);
         out.add(Metric.LOG_INDEX, "snapshot", snapshotIndex);
         out.add(Metric.COMMIT_LAG_ENTRIES, Math.max(0, lastIndex - commitIndex));
         out.add(Metric.APPLY_LAG_ENTRIES, commitIndex - appliedIndex);
-        out.add(Metric.QUEUE_BYTES, "log_unsynced", replica.log.bytesAfter(replica.store.syncedIndex()));
-        out.add(Metric.QUEUE_BYTES, "log_unapplied", replica.log.bytesAfter(appliedIndex));
-        out.add(Metric.QUEUE_BYTES, "log_since_snapshot", replica.log.bytesAfter(snapshotIndex));
-        out.add(Metric.SYNC_SECONDS, replica.store.syncTimes);
-        out.add(Metric.SYNC_AGE_SECONDS, replica.store.syncAgeNs(replica.platform.nanoTime()));
-        out.add(Metric.ALARM, "disk_stuck", replica.isDiskStuck(replica.platform.nanoTime()));
+        out.add(
+                Metric.QUEUE_BYTES,
+                "log_unsynced",
+                replica.history.log.bytesAfter(replica.history.store.syncedIndex()));
+        out.add(Metric.QUEUE_BYTES, "log_unapplied", replica.history.log.bytesAfter(appliedIndex));
+        out.add(Metric.QUEUE_BYTES, "log_since_snapshot", replica.history.log.bytesAfter(snapshotIndex));
+        out.add(Metric.SYNC_SECONDS, replica.history.store.syncTimes);
+        out.add(Metric.SYNC_AGE_SECONDS, replica.history.store.syncAgeNs(replica.platform.nanoTime()));
+        out.add(Metric.ALARM, "disk_stuck", replica.history.isDiskStuck(replica.platform.nanoTime()));
         out.add(Metric.ALARM, "log_full", replica.isLogFull());
         out.add(Metric.ALARM, "divergence", replica.agreement.isDisputed());
         replica.clock.measure(out);
@@ -40,7 +42,7 @@ final class ReplicaMetrics {
             Link link = replica.peers.link(member.name());
             out.add(Metric.QUEUE_BYTES, "to_peers", link == null ? 0 : link.queuedBytes());
         }
-        if (replica.role() instanceof Leader leader) {
+        if (replica.roles.current() instanceof Leader leader) {
             leader.measure(out);
         }
     }

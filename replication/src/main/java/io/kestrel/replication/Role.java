@@ -9,4 +9,9 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     /** This process has not run for a while. Its peers may have been held up by the same cause, so they get time to speak. */
     default void onStall(long nowNs) {}
+
+    /** The index after which some live follower still needs this node's log. */
+    default long neededAfter(long nowNs) {
+        return Long.MAX_VALUE;
+    }
 }

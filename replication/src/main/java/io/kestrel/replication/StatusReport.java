@@ -8,12 +8,14 @@ record StatusReport(Replica replica) {
     private static final String REPLAY = "the replay of its log";
 
     NodeStatus with(String trouble, long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
-        String leader = replica.role() instanceof Leader
+        String leader = replica.roles.current() instanceof Leader
                 ? replica.name()
-                : replica.role() instanceof Follower follower ? follower.leader() : "";
+                : replica.roles.current() instanceof Follower follower ? follower.leader() : "";
         String word = replica.isRecovering()
                 ? "recovering"
-                : replica.isLeading() ? "leader" : replica.role() instanceof Follower ? "follower" : "candidate";
+                : replica.isLeading()
+                        ? "leader"
+                        : replica.roles.current() instanceof Follower ? "follower" : "candidate";
         return new NodeStatus(
                 replica.name(),
                 word,
@@ -21,29 +23,29 @@ record StatusReport(Replica replica) {
                 leader,
                 explain(leader, trouble),
                 replica.members(),
-                replica.log.lastIndex(),
-                replica.applier.commitIndex(),
+                replica.history.log.lastIndex(),
+                replica.history.commitIndex(),
                 replica.applier.appliedIndex(),
-                replica.snapshots.valid().index(),
+                replica.history.snapshots.valid().index(),
                 digest,
                 outputs,
                 inputs);
     }
 
     private String explain(String leader, String trouble) {
-        if (replica.isDiskStuck(replica.platform.nanoTime())) {
+        if (replica.history.isDiskStuck(replica.platform.nanoTime())) {
             return "its disk, which is stuck";
         }
         if (replica.installer.isBusy()) {
             return "a snapshot and its untrimmed output from the leader";
         }
-        if (replica.membership.placeOf(replica.name()) < 0) {
+        if (replica.history.membership.placeOf(replica.name()) < 0) {
             return "to be made a member";
         }
         if (leader.isEmpty()) {
-            return replica.candidacy.isReplaying() ? REPLAY : replica.waitingFor();
+            return replica.candidacy.isReplaying() ? REPLAY : replica.roles.waitingFor();
         }
-        if (!replica.store.isAdmitted()) {
+        if (!replica.history.store.isAdmitted()) {
             return "readmission by " + leader;
         }
         if (replica.agreement.isDisputed()) {
@@ -52,7 +54,7 @@ record StatusReport(Replica replica) {
         if (replica.isRecovering() || (!replica.isLeading() && replica.applier.isFarBehind())) {
             return REPLAY;
         }
-        return replica.role() instanceof Leader && !replica.isLeading()
+        return replica.roles.current() instanceof Leader && !replica.isLeading()
                 ? "a majority to confirm its state, or a handover"
                 : trouble;
     }

@@ -1,9 +1,10 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Pressure;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -21,8 +22,13 @@ final class Succession {
 
     private static final long FRESH_REACH_NS = 200_000_000;
 
-    private final Replica replica;
-    private final Collection<Progress> followers;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Applier applier;
+    private final Candidacy candidacy;
+    private final List<Progress> followers;
     private final long firstIndex;
     private final long timeoutNs;
     private @Nullable Progress heir;
@@ -30,12 +36,25 @@ final class Succession {
     private long endNs;
     private long nextLookNs;
 
-    Succession(Replica replica, Collection<Progress> followers, long firstIndex) {
-        this.replica = replica;
+    Succession(
+            Platform platform,
+            Settings settings,
+            History history,
+            Peers peers,
+            Applier applier,
+            Candidacy candidacy,
+            List<Progress> followers,
+            long firstIndex) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.applier = applier;
+        this.candidacy = candidacy;
         this.followers = followers;
         this.firstIndex = firstIndex;
-        this.timeoutNs = replica.settings.electionTimeoutNs();
-        this.nextLookNs = replica.platform.nanoTime();
+        this.timeoutNs = settings.electionTimeoutNs();
+        this.nextLookNs = platform.nanoTime();
     }
 
     /** Whether the leader has stopped serving, so that its heir can have the whole log. */
@@ -60,40 +79,40 @@ final class Succession {
 
     /** Digests come by the links that followers dial, which a leader can be elected without. */
     void onUnendorsed(long nowNs) {
-        if (heir == null && replica.candidacy.givingWay.allows(nowNs)) {
+        if (heir == null && candidacy.givingWay.allows(nowNs)) {
             giveWayTo(follower -> follower.fitness.appliedIndex() >= firstIndex, "nobody confirms this node's state");
         }
     }
 
     void poll(long nowNs) {
-        if (heir != null && (nowNs - endNs >= 0 || replica.peers.link(heir.name) == null)) {
-            replica.platform.log(heir.name + " did not take over");
+        if (heir != null && (nowNs - endNs >= 0 || peers.link(heir.name) == null)) {
+            platform.log(heir.name + " did not take over");
             heir = null;
             yielding = false;
         }
         if (!yielding && nowNs - nextLookNs >= 0) {
-            nextLookNs = nowNs + replica.settings.heartbeatNs() / 2;
+            nextLookNs = nowNs + settings.heartbeatNs() / 2;
             if (heir == null) {
                 giveWay(nowNs);
             } else {
                 yieldIfReady(heir);
             }
         }
-        if (heir != null && yielding && heir.syncedIndex == replica.log.lastIndex()) {
-            replica.peers.tell(heir.name, new PeerMessage.TakeOver(replica.store.term()));
+        if (heir != null && yielding && heir.syncedIndex == history.log.lastIndex()) {
+            peers.tell(heir.name, new PeerMessage.TakeOver(history.term()));
         }
     }
 
     /** Whether it is admitted, live and has nearly all of the log. */
     boolean isHealthy(Progress follower) {
         return follower.standing.admitted()
-                && replica.platform.nanoTime() - follower.heardNs < timeoutNs
-                && replica.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
+                && platform.nanoTime() - follower.heardNs < timeoutNs
+                && history.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
     }
 
     /** What each follower that could take over now has just said of its reach. */
     Map<String, PeerMessage.Reach> reachOfHeirs() {
-        long nowNs = replica.platform.nanoTime();
+        long nowNs = platform.nanoTime();
         Map<String, PeerMessage.Reach> heirs = new LinkedHashMap<>();
         for (Progress follower : followers) {
             if (follower.reach != null && nowNs - follower.reachNs < FRESH_REACH_NS && isReady(follower)) {
@@ -105,12 +124,12 @@ final class Succession {
 
     /** Whether it could take over now, and would be no worse off than this node. */
     private boolean isReady(Progress follower) {
-        return isEligible(follower) && backlogNs(follower) < replica.applier.backlogNs() + timeoutNs / 2;
+        return isEligible(follower) && backlogNs(follower) < applier.backlogNs() + timeoutNs / 2;
     }
 
     /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */
     Pressure diskPressure() {
-        Pressure own = replica.candidacy.ownDiskPressure();
+        Pressure own = candidacy.ownDiskPressure();
         for (Pressure level : Pressure.values()) {
             int members = own.compareTo(level) <= 0 ? 1 : 0;
             boolean led = members > 0;
@@ -120,7 +139,7 @@ final class Succession {
                     led = led || isHealthy(follower);
                 }
             }
-            if (led && members >= replica.membership.majority()) {
+            if (led && members >= history.membership.majority()) {
                 return level;
             }
         }
@@ -129,12 +148,12 @@ final class Succession {
 
     private void giveWay(long nowNs) {
         // Until this term has a commit, too few members may be admitted to elect anyone else.
-        if (replica.applier.commitIndex() < firstIndex || !replica.candidacy.givingWay.allows(nowNs)) {
+        if (history.commitIndex() < firstIndex || !candidacy.givingWay.allows(nowNs)) {
             return;
         }
-        Pressure disk = replica.candidacy.ownDiskPressure();
-        long syncNs = replica.store.usualSyncNs();
-        if (replica.applier.appliedIndex() < firstIndex) {
+        Pressure disk = candidacy.ownDiskPressure();
+        long syncNs = history.store.usualSyncNs();
+        if (applier.appliedIndex() < firstIndex) {
             giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
         } else if (disk != Pressure.NONE) {
             giveWayTo(follower -> follower.fitness.disk().compareTo(disk) < 0, "this node is short of room");
@@ -147,16 +166,16 @@ final class Succession {
 
     private void giveWayTo(Predicate<Progress> better, String reason) {
         best(better).ifPresent(follower -> {
-            replica.platform.log("handing over to " + follower.name + ", because " + reason);
-            replica.candidacy.givingWay.onUsed(replica.platform.nanoTime());
+            platform.log("handing over to " + follower.name + ", because " + reason);
+            candidacy.givingWay.onUsed(platform.nanoTime());
             appoint(follower);
         });
     }
 
     /** The estimates of two cold processes can differ widely, so the follower must be ahead by this node's too. */
     private boolean hasMuchLessToReplay(Progress follower) {
-        long ownNs = replica.applier.backlogNs();
-        long theirsNs = replica.applier.cost.estimateNs(replica.log.bytesAfter(follower.fitness.appliedIndex()));
+        long ownNs = applier.backlogNs();
+        long theirsNs = applier.cost.estimateNs(history.log.bytesAfter(follower.fitness.appliedIndex()));
         return ownNs - Math.max(theirsNs, backlogNs(follower)) > timeoutNs;
     }
 
@@ -171,28 +190,27 @@ final class Succession {
 
     private boolean isEligible(Progress follower) {
         return isHealthy(follower)
-                && replica.peers.link(follower.name) != null
+                && peers.link(follower.name) != null
                 && follower.fitness.appliedIndex() >= 0
-                && follower.fitness.disk().compareTo(replica.candidacy.ownDiskPressure()) <= 0;
+                && follower.fitness.disk().compareTo(candidacy.ownDiskPressure()) <= 0;
     }
 
     /** What it holds and has not applied, by its own measure, and then what it has yet to receive. */
     private long backlogNs(Progress follower) {
-        return follower.fitness.backlogNs()
-                + replica.applier.cost.estimateNs(replica.log.bytesAfter(follower.syncedIndex));
+        return follower.fitness.backlogNs() + applier.cost.estimateNs(history.log.bytesAfter(follower.syncedIndex));
     }
 
     private void appoint(Progress follower) {
         heir = follower;
         yielding = false;
-        endNs = replica.platform.nanoTime() + CATCH_UP_NS;
+        endNs = platform.nanoTime() + CATCH_UP_NS;
         yieldIfReady(follower);
     }
 
     private void yieldIfReady(Progress follower) {
         if (isReady(follower)) {
             yielding = true;
-            endNs = replica.platform.nanoTime() + 3 * timeoutNs;
+            endNs = platform.nanoTime() + 3 * timeoutNs;
         }
     }
 }

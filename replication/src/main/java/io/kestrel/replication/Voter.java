@@ -1,51 +1,62 @@
 package io.kestrel.replication;
 
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
 
 /** Answers candidates. A recovering node answers too, but says that it is one, and then counts only among all. */
 final class Voter {
-    private final Replica replica;
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Peers peers;
+    private final Candidacy candidacy;
+    private final Roles roles;
     private final Store store;
     private long grantedCampaign;
 
-    Voter(Replica replica) {
-        this.replica = replica;
-        this.store = replica.store;
+    Voter(Platform platform, Settings settings, History history, Peers peers, Candidacy candidacy, Roles roles) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+        this.peers = peers;
+        this.candidacy = candidacy;
+        this.roles = roles;
+        this.store = history.store;
     }
 
     void onAsk(String from, Link link, PeerMessage.AskVote ask) {
-        int logOrder = ask.lastTerm() != replica.log.lastTerm()
-                ? Long.compare(ask.lastTerm(), replica.log.lastTerm())
-                : Long.compare(ask.lastIndex(), replica.log.lastIndex());
+        int logOrder = ask.lastTerm() != history.log.lastTerm()
+                ? Long.compare(ask.lastTerm(), history.log.lastTerm())
+                : Long.compare(ask.lastIndex(), history.log.lastIndex());
         if (ask.pre()) {
             reply(link, ask, preVote(from, ask, logOrder));
             return;
         }
-        replica.observe(ask.term());
+        roles.observe(ask.term());
         boolean free = store.votedFor().isEmpty() || store.votedFor().equals(from);
         if (ask.term() < store.term() || !free || logOrder < 0) {
             reply(link, ask, false);
         } else if (grantedCampaign != ask.campaign()) {
             grantedCampaign = ask.campaign();
             store.vote(ask.term(), from);
-            if (replica.role() instanceof Follower follower) {
-                follower.campaignAt(replica.platform.nanoTime() + replica.electionWaitNs());
+            if (roles.current() instanceof Follower follower) {
+                follower.campaignAt(platform.nanoTime() + roles.electionWaitNs());
             }
             store.whenSynced(() -> reply(link, ask, ask.term() == store.term()));
         }
     }
 
     private boolean preVote(String from, PeerMessage.AskVote ask, int logOrder) {
-        long nowNs = replica.platform.nanoTime();
-        Role role = replica.role();
+        long nowNs = platform.nanoTime();
+        Role role = roles.current();
         if (role instanceof Leader
                 || (role instanceof Follower follower && follower.hasLiveLeader(nowNs))
-                || replica.isDiskStuck(nowNs)) {
+                || history.isDiskStuck(nowNs)) {
             return false;
         }
         boolean granted = ask.term() > store.term() && logOrder >= 0;
         if (logOrder < 0) {
-            replica.candidacy.onRivalRefused(ask.lastIndex(), nowNs);
+            candidacy.onRivalRefused(ask.lastIndex(), nowNs);
         }
         if (role instanceof Follower follower) {
             if (granted) {
@@ -57,16 +68,15 @@ final class Voter {
         } else if (granted
                 && role instanceof Candidate candidate
                 && candidate.isPreVoting()
-                && (logOrder > 0 || from.compareTo(replica.name()) < 0)
-                && replica.platform.random().nextInt(8) > 0) {
+                && (logOrder > 0 || from.compareTo(settings.name()) < 0)
+                && platform.random().nextInt(8) > 0) {
             // One of two rivals gives way, or they would split the vote. Not always, as the other may be unable to win.
-            replica.follow(replica.settings.electionTimeoutNs() / 4);
+            roles.follow(settings.electionTimeoutNs() / 4);
         }
         return granted;
     }
 
     private void reply(Link link, PeerMessage.AskVote ask, boolean granted) {
-        replica.peers.reply(
-                link, new PeerMessage.Vote(store.term(), ask.pre(), ask.campaign(), granted, replica.standing()));
+        peers.reply(link, new PeerMessage.Vote(store.term(), ask.pre(), ask.campaign(), granted, history.standing()));
     }
 }

@@ -21,9 +21,9 @@ enum PlantedBug {
     SNAPSHOT_BEFORE_THE_BUFFERS_ARE_SYNCED("stream/Host", "buffers.makeDurable(done);", "done.run();"),
     VOTE_AFTER_A_ROLLBACK("replication/StoreLoader", "promise != null && loss.isEmpty()", "found != null"),
     VOTE_AFTER_A_REBOOT("replication/StoreLoader", "promise != null && loss.isEmpty()", "loss.isEmpty()"),
-    VOTE_FOR_A_SHORTER_LOG("replication/Voter", "Long.compare(ask.lastIndex(), replica.log.lastIndex())", "0"),
+    VOTE_FOR_A_SHORTER_LOG("replication/Voter", "Long.compare(ask.lastIndex(), history.log.lastIndex())", "0"),
     ANSWER_BEFORE_THE_SYNC("replication/Store", "return syncedIndex;", "return log.lastIndex();"),
-    COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= replica.membership.majority()", "holders >= 1"),
+    COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= history.membership.majority()", "holders >= 1"),
     RESEND_TAKES_EFFECT(
             "oms/RequestDesk",
             "request.number != getLong(account, Accounts.LAST_REQUEST) + 1",
@@ -61,8 +61,8 @@ enum PlantedBug {
             () -> new ReplayTest().whenAllMustReplayNobodyIsElectedUntilItCanServe(false)),
     DIVERGED_NODE_LEADS(
             "replication/Leader",
-            "return endorsed && !replica.agreement.isDisputed()",
-            "return replica.applier.appliedIndex() >= firstIndex",
+            "return endorsed && !agreement.isDisputed()",
+            "return applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
     UNCOMPARED_STATE_LEADS(
             "replication/Leader",
@@ -107,7 +107,7 @@ enum PlantedBug {
     NEW_MEMBER_PROLONGS_THE_LEAD(
             "replication/Leader",
             "log.lastIndex(), startNs)",
-            "log.lastIndex(), replica.platform.nanoTime())",
+            "log.lastIndex(), platform.nanoTime())",
             () -> new FailoverTest().addingAMemberDoesNotProlongALostLead());
 
     private static final int MOST_SEEDS = 1_000;

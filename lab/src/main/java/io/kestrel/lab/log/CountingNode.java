@@ -102,7 +102,7 @@ public final class CountingNode implements StateMachine, Link.Listener {
     @Override
     public void onFrame(Link link, DirectBuffer frame) {
         if (frame.getByte(0) < NodeMessage.FIRST_TAG) {
-            replica.onFrame(link, frame);
+            replica.inbox().onFrame(link, frame);
         } else if (NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Submit submit && replica.isLeading()) {
             replica.propose(submit.batch());
         } else {
@@ -113,7 +113,7 @@ public final class CountingNode implements StateMachine, Link.Listener {
 
     @Override
     public void onClose(Link link, String cause) {
-        replica.onClose(link);
+        replica.inbox().onClose(link);
     }
 
     private void announce() {

@@ -1,0 +1,73 @@
+package io.kestrel.replication;
+
+import org.agrona.DirectBuffer;
+
+/** This node's copy of the group's log: what it holds, who the members are by it, and how much of it is committed. */
+final class History {
+    final Store store;
+    final Log log;
+    final Snapshots snapshots;
+    final Membership membership;
+
+    /** New at every start. */
+    final long incarnation;
+
+    private final Settings settings;
+    private long commitIndex;
+
+    History(Settings settings, Store store, Snapshots snapshots, long incarnation) {
+        this.settings = settings;
+        this.store = store;
+        this.log = store.log;
+        this.snapshots = snapshots;
+        this.membership = new Membership(settings.members(), snapshots.valid(), log);
+        this.incarnation = incarnation;
+    }
+
+    long term() {
+        return store.term();
+    }
+
+    PeerMessage.Standing standing() {
+        return new PeerMessage.Standing(incarnation, store.isAdmitted(), store.lostData());
+    }
+
+    long commitIndex() {
+        return commitIndex;
+    }
+
+    void commit(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Only a forced admission can give up what was committed. */
+    void forgetCommits() {
+        commitIndex = 0;
+    }
+
+    long append(long term, long timeMs, int type, DirectBuffer payload) {
+        long index = store.append(term, timeMs, type, payload);
+        membership.onAppend(log.entry(index));
+        return index;
+    }
+
+    void cutAfter(long index) {
+        store.cutAfter(index);
+        membership.cutAfter(index);
+    }
+
+    /** Goes on after a snapshot that is already on disk. */
+    void restartAfter(Snapshot snapshot) {
+        store.restartAfter(snapshot.index(), snapshot.term());
+        membership.restartAfter(snapshot);
+    }
+
+    boolean isDiskStuck(long nowNs) {
+        return store.syncAgeNs(nowNs) > settings.stuckDiskNs();
+    }
+
+    /** Whether snapshots have fallen so far behind that the log must stop growing. */
+    boolean isFull() {
+        return log.bytesAfter(snapshots.valid().index()) > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
+    }
+}
