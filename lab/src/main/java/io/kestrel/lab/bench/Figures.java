@@ -50,10 +50,10 @@ public final class Figures {
                     .mapToLong(Scene.Mark::tapeUs)
                     .filter(us -> us > fault.tapeUs() + 1_000_000)
                     .min()
-                    .orElse(untilUs);
-            disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs, normalUs));
+                    .orElse(Long.MAX_VALUE);
+            disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs, untilUs, normalUs));
         }
-        silenceUs = Disruption.silenceUs(findings.record(), fromUs, untilUs);
+        silenceUs = Disruption.silenceUs(findings.record(), fromUs, Long.MAX_VALUE);
         cores = findings.cpu().cores(fromUs, untilUs);
     }
 
@@ -87,14 +87,16 @@ public final class Figures {
         waits.forEach((stage, wait) -> lines.add(row(requireNonNull(STAGE_NAMES.get(stage)), wait)));
         lines.add(row("of which, the generator's lag", findings.played().lag()));
         if (!disruptions.isEmpty()) {
-            lines.add(format("%-32s%13s%13s%14s", "Fault, ms", "bus silence", "worst wait", "normal after"));
+            lines.add(format(
+                    "%-32s%13s%13s%13s%14s", "Fault, ms", "bus silence", "worst trade", "worst wait", "normal after"));
         }
         for (int i = 0; i < disruptions.size(); i++) {
             Disruption cost = disruptions.get(i);
             lines.add(format(
-                    "  %-30s%13.1f%13.1f%14s",
+                    "  %-30s%13.1f%13.1f%13.1f%14s",
                     findings.faults().get(i).what(),
                     cost.busSilenceUs() / 1e3,
+                    cost.worstTradeUs() / 1e3,
                     cost.worstWaitUs() / 1e3,
                     cost.normalAfterUs() == Disruption.NEVER ? "never" : cost.normalAfterUs() / 1_000));
         }
@@ -118,8 +120,8 @@ public final class Figures {
         for (int i = 0; i < disruptions.size(); i++) {
             Disruption cost = disruptions.get(i);
             pairs.add(format(
-                    "fault%1$d_silence_us=%2$d fault%1$d_worst_us=%3$d fault%1$d_normal_us=%4$d",
-                    i + 1, cost.busSilenceUs(), cost.worstWaitUs(), cost.normalAfterUs()));
+                    "fault%1$d_silence_us=%2$d fault%1$d_worst_us=%3$d fault%1$d_normal_us=%4$d fault%1$d_trade_us=%5$d",
+                    i + 1, cost.busSilenceUs(), cost.worstWaitUs(), cost.normalAfterUs(), cost.worstTradeUs()));
         }
         pairs.add("new_terms=" + (terms(findings.after()) - terms(findings.before())));
         pairs.add("disconnects=" + findings.played().progress().disconnects());

@@ -5,9 +5,10 @@ package io.kestrel.lab.check;
  *
  * @param busSilenceUs the longest time in which a results stream brought nothing although a result was due
  * @param worstWaitUs the longest wait of any stage
+ * @param worstTradeUs the longest wait for a trade
  * @param normalAfterUs from the fault until the due time after which waits stayed normal, or {@link #NEVER}
  */
-public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs) {
+public record Disruption(long busSilenceUs, long worstWaitUs, long worstTradeUs, long normalAfterUs) {
     public static final long NEVER = -1;
 
     private static final long BEFORE_US = 2_000_000;
@@ -24,21 +25,34 @@ public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs
         return 2 * Waits.of(record, Stage.TRADE, untilUs - BEFORE_US, untilUs).p99Us();
     }
 
-    /** Looks at everything that arrived from a fault until the next one, or the end of the tape. */
-    public static Disruption of(CheckedRecord record, long faultUs, long untilUs, long normalUs) {
-        long[] worstUs = {0};
-        for (Stage stage : Stage.values()) {
-            record.forEach(stage, (stream, dueUs, seenUs) -> {
-                if (seenUs >= faultUs && dueUs < untilUs) {
-                    worstUs[0] = Math.max(worstUs[0], seenUs - dueUs);
-                }
-            });
-        }
+    /** Looks at everything that arrived from a fault until the next one, if that is before the tape's end. */
+    public static Disruption of(CheckedRecord record, long faultUs, long nextFaultUs, long endUs, long normalUs) {
+        long tradeUs = worstUs(record, Stage.TRADE, faultUs, nextFaultUs);
+        long othersUs = Math.max(
+                worstUs(record, Stage.ANSWER, faultUs, nextFaultUs), worstUs(record, Stage.BUS, faultUs, nextFaultUs));
         return new Disruption(
-                silenceUs(record, faultUs, untilUs), worstUs[0], normalAfterUs(record, faultUs, untilUs, normalUs));
+                silenceUs(record, faultUs, nextFaultUs),
+                Math.max(tradeUs, othersUs),
+                tradeUs,
+                normalAfterUs(record, faultUs, Math.min(nextFaultUs, endUs), normalUs));
     }
 
-    /** The longest bus silence that overlaps a period. */
+    private static long worstUs(CheckedRecord record, Stage stage, long fromUs, long untilUs) {
+        long[] worstUs = {0};
+        record.forEach(stage, (stream, dueUs, seenUs) -> {
+            if (isOfPeriod(dueUs, seenUs, fromUs, untilUs)) {
+                worstUs[0] = Math.max(worstUs[0], seenUs - dueUs);
+            }
+        });
+        return worstUs[0];
+    }
+
+    /** A wait that was merely under way at the period's end is the next fault's. One that was long by then is both's. */
+    private static boolean isOfPeriod(long sinceUs, long seenUs, long fromUs, long untilUs) {
+        return seenUs >= fromUs && (seenUs < untilUs || sinceUs < untilUs - UNDER_WAY_US);
+    }
+
+    /** The longest bus silence of a period that the next fault ends, or else {@link Long#MAX_VALUE}. */
     public static long silenceUs(CheckedRecord record, long fromUs, long untilUs) {
         var longest = new CheckedRecord.Arrivals() {
             int lastStream;
@@ -48,7 +62,7 @@ public record Disruption(long busSilenceUs, long worstWaitUs, long normalAfterUs
             @Override
             public void accept(int stream, long dueUs, long seenUs) {
                 long sinceUs = Math.max(dueUs, stream == lastStream ? lastSeenUs : 0);
-                if (seenUs >= fromUs && sinceUs < untilUs) {
+                if (isOfPeriod(sinceUs, seenUs, fromUs, untilUs)) {
                     silenceUs = Math.max(silenceUs, seenUs - sinceUs);
                 }
                 lastStream = stream;

@@ -73,8 +73,15 @@ class CheckedRecordTest {
         assertThat(record.count(Outcome.ACCEPTED)).isEqualTo(6);
         assertThat(Waits.of(record, Stage.TRADE, 0, 1_000)).isEqualTo(new Waits(2, 280, 300, 300, 300));
         assertThat(Waits.of(record, Stage.ANSWER, 50, 1_000)).isEqualTo(new Waits(2, 40, 50, 50, 50));
-        assertThat(Disruption.of(record, 250, 1_000, 0).busSilenceUs()).isEqualTo(700);
-        assertThat(Disruption.of(record, 250, 1_000, 0).worstWaitUs()).isEqualTo(900);
+        assertThat(Disruption.of(record, 250, Long.MAX_VALUE, 1_000, 0))
+                .isEqualTo(new Disruption(700, 900, 300, Disruption.NEVER));
+    }
+
+    @Test
+    void aFaultIsNotChargedForWhatWasMerelyUnderWayAtTheNext() throws IOException {
+        CheckedRecord record = check("tape", "", "");
+
+        assertThat(Disruption.of(record, 0, 250, 1_000, 0)).isEqualTo(new Disruption(180, 180, 0, Disruption.NEVER));
     }
 
     @ParameterizedTest
