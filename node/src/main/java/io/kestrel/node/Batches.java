@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
+import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
@@ -23,6 +24,7 @@ final class Batches {
 
     private record Part(Session gateway, int bytes) {}
 
+    private final ReplicaView replica;
     private final Proposer proposer;
     private final Valve valve;
     private final Confirmations confirmations;
@@ -33,13 +35,21 @@ final class Batches {
     private List<Part> parts = new ArrayList<>();
     private long proposedNs;
 
-    Batches(Proposer proposer, Valve valve, Confirmations confirmations) {
+    Batches(ReplicaView replica, Proposer proposer, Valve valve, Confirmations confirmations) {
+        this.replica = replica;
         this.proposer = proposer;
         this.valve = valve;
         this.confirmations = confirmations;
     }
 
-    void add(Session gateway, DirectBuffer batch) {
+    void onSubmit(Session gateway, DirectBuffer batch) {
+        gateway.submitting = true;
+        if (!replica.isLeading()) {
+            // A later batch on this link could otherwise overtake the one that is dropped here.
+            gateway.link.close();
+            return;
+        }
+        gateway.charge(batch.capacity());
         if (waiting.isEmpty() && valve.isOpen()) {
             pass(gateway, batch);
         } else {
@@ -50,6 +60,7 @@ final class Batches {
         }
     }
 
+    /** Proposes the batches that this turn has read, unless they had better wait for more. */
     void poll(long nowNs) {
         while (!waiting.isEmpty() && valve.isOpen()) {
             Session gateway = waiting.removeFirst();
@@ -59,7 +70,6 @@ final class Batches {
             }
         }
         if (!parts.isEmpty() && (!proposer.isCommitting() || nowNs - proposedNs >= GROW_NS)) {
-
             proposedNs = nowNs;
             propose();
         }
@@ -71,10 +81,12 @@ final class Batches {
 
     /** The lead has changed, and gateways send again whatever is unconfirmed. */
     void clear() {
+        waiting.clear();
         parts.clear();
         entry.clear();
     }
 
+    /** See {@link Valve#hold}. */
     void hold(int millis) {
         valve.hold(millis);
         propose();

@@ -1,17 +1,17 @@
 package io.kestrel.node;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.replication.Backoff;
 import io.kestrel.replication.Handovers;
 import io.kestrel.replication.PeerMessage.Reach;
-import io.kestrel.replication.Replica;
+import io.kestrel.replication.ReplicaView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Hands leadership to a member that is in touch with more of the cluster than this leader is. The leader still has its
@@ -34,9 +34,9 @@ final class Detour {
 
     private static final long LOSSY_FOR_NS = 10_000_000_000L;
 
-    private final Replica replica;
+    private final Platform platform;
+    private final ReplicaView replica;
     private final Handovers handovers;
-    private final Parts parts;
     private final Routes routes;
     private final Map<String, Long> callers = new TreeMap<>();
     private final Map<String, Long> stranded = new TreeMap<>();
@@ -51,13 +51,14 @@ final class Detour {
     private long lostPackets;
     private long lossyUntilNs;
 
-    Detour(Parts parts, Routes routes) {
-        this.replica = parts.replica();
-        this.handovers = replica.handovers();
-        this.parts = parts;
+    Detour(Platform platform, ReplicaView replica, Handovers handovers, Routes routes, long timeoutNs) {
+
+        this.platform = platform;
+        this.replica = replica;
+        this.handovers = handovers;
         this.routes = routes;
-        this.timeoutNs = TimeUnit.MILLISECONDS.toNanos(parts.config().tuning().electionTimeoutMs());
-        this.lookedNs = parts.platform().nanoTime();
+        this.timeoutNs = timeoutNs;
+        this.lookedNs = platform.nanoTime();
         this.settledNs = lookedNs;
         this.lastBestNs = lookedNs;
         this.lossyUntilNs = lookedNs;
@@ -66,9 +67,9 @@ final class Detour {
     /** Outsiders have no say in who leads, or any key could cause elections. */
     void onWatch(Identity caller, boolean isStranded) {
         if (caller.scope() == Scope.NODE) {
-            callers.put(caller.subject(), parts.platform().nanoTime());
+            callers.put(caller.subject(), platform.nanoTime());
             if (isStranded) {
-                stranded.put(caller.subject(), parts.platform().nanoTime());
+                stranded.put(caller.subject(), platform.nanoTime());
             }
         }
     }
@@ -126,11 +127,10 @@ final class Detour {
                 own.lossy() || handovers.reachOfHeirs().values().stream().anyMatch(Reach::lossy);
         if (nowNs - lastBestNs >= (called ? timeoutNs : 3 * timeoutNs) + (lossy ? LOSSY_PATIENCE_NS : 0)
                 && handovers.handOverTo(heir).isEmpty()) {
-            parts.platform()
-                    .log("handing over to " + heir + ", because this node "
-                            + (called
-                                    ? "is not heard by " + theirs.stranded()
-                                    : "cannot reach the other end of " + own.blind()));
+            platform.log("handing over to " + heir + ", because this node "
+                    + (called
+                            ? "is not heard by " + theirs.stranded()
+                            : "cannot reach the other end of " + own.blind()));
             backoff.onUsed(nowNs);
         }
     }

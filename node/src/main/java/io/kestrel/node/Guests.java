@@ -2,32 +2,33 @@ package io.kestrel.node;
 
 import io.kestrel.bus.BusMachine;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Buffers;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.MessageBuffer;
 
 /**
  * The bus leader's admission of messages from publish keys. Nobody need consume a guest's stream, so guests have a part of
  * the disk that they can fill without harm: a quarter of one stream's budget, and of that a quarter for each key.
  */
-final class Guests {
-    private Guests() {}
+record Guests(Host host, Buffers buffers, long budgetBytes) {
 
-    static boolean hasRoom(Parts parts, String stream, String publisher) {
-        BusMachine bus = (BusMachine) parts.host().machine();
+    boolean hasRoom(String stream, String publisher) {
+        BusMachine bus = (BusMachine) host.machine();
         String holder = bus.publisherOf(stream);
         if (!holder.isEmpty() && !holder.equals(publisher)) {
             return false;
         }
         long allBytes = 0;
         long ownBytes = 0;
-        for (MessageBuffer buffer : parts.buffers().all()) {
+        for (MessageBuffer buffer : buffers.all()) {
             if (buffer.heldBytes() > 0 && BusCall.isGuestStream(buffer.name())) {
                 allBytes += buffer.heldBytes();
                 ownBytes += bus.publisherOf(buffer.name()).equals(holder) ? buffer.heldBytes() : 0;
             }
         }
-        long budgetBytes = parts.config().tuning().streamBudgetBytes();
+
         // Guests stop well before a short disk makes the venue cancel-only.
-        return parts.buffers().freeBytes() > Math.min(budgetBytes / 2, 4L << 30)
+        return buffers.freeBytes() > Math.min(budgetBytes / 2, 4L << 30)
                 && allBytes < budgetBytes / 4
                 && ownBytes < budgetBytes / 16;
     }

@@ -1,37 +1,35 @@
 package io.kestrel.node;
 
-import io.kestrel.config.ClusterConfig;
-import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.replication.Replica;
-import io.kestrel.stream.Relay;
+import io.kestrel.replication.ReplicaView;
 import java.util.Collection;
 import java.util.List;
 
-/** Starts and stops what only a leader does, and tells the clients that watch this node. */
+/** Notices when this node wins or loses the lead, and tells the clients that watch it. */
 final class Lead {
-    private final Parts parts;
-    private final Replica replica;
-    private final Routes routes;
-    private final Duties duties;
+    interface Listener {
+        /** The lead may have been lost and won again since the last call. */
+        void onLeadChanged(boolean wasHeld);
+    }
+
+    private final ReplicaView replica;
     private final Collection<Session> sessions;
+    private final Listener listener;
     private NodeMessage.Leadership announced = new NodeMessage.Leadership(0, false, List.of());
 
-    Lead(Parts parts, Routes routes, Duties duties, Collection<Session> sessions) {
-        this.parts = parts;
-        this.replica = parts.replica();
-        this.routes = routes;
-        this.duties = duties;
+    Lead(ReplicaView replica, Collection<Session> sessions, Listener listener) {
+        this.replica = replica;
         this.sessions = sessions;
+        this.listener = listener;
     }
 
     boolean isHeld() {
         return announced.leading();
     }
 
-    void onWatch(Session session, NodeMessage.Watch watch) {
+    void onWatch(Session session) {
         session.watching = true;
-        duties.detour().onWatch(session.link.identity(), watch.stranded());
+
         session.send(new NodeMessage.Leadership(
                 announced.term(), announced.leading(), announced.members(), replica.isFollowing()));
     }
@@ -44,19 +42,7 @@ final class Lead {
             return;
         }
         if (changed) {
-            parts.proposer().forget();
-            parts.relays().values().forEach(Relay::forget);
-            duties.requests().forgetAll(sessions);
-            if (announced.leading()) {
-                duties.feeds().onLeadLost();
-                sessions.stream().filter(session -> session.submitting).forEach(session -> session.link.close());
-            }
-            if (replica.isLeading()) {
-                duties.upkeep().onLeadWon();
-            }
-            ClusterConfig config = parts.config();
-            routes.lead(replica.isLeading() ? new Epoch(config.id(), config.generation(), replica.term()) : null);
-            parts.platform().log(replica.isLeading() ? "leading in term " + replica.term() : "no longer leading");
+            listener.onLeadChanged(announced.leading());
         }
         announced = new NodeMessage.Leadership(replica.term(), replica.isLeading(), replica.members());
         sessions.stream().filter(session -> session.watching).forEach(session -> session.send(announced));

@@ -1,19 +1,19 @@
 package io.kestrel.node;
 
-import io.kestrel.client.NodeConnection;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
-import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
-import java.time.Duration;
+import io.kestrel.stream.Proposer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -30,13 +30,13 @@ final class MemorySurvey {
         static final Codec<Answer> CODEC = Codec.of(Answer.class);
     }
 
-    private static final long LOOK_NS = 100_000_000;
-    private static final long ASK_NS = 2_000_000_000L;
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private final Platform platform;
+    private final String ownGroup;
+    private final ReplicaView replica;
+    private final Host host;
+    private final Proposer proposer;
+    private final Survey survey;
 
-    private final Parts parts;
-    private final Key key;
-    private final Map<Member, NodeConnection> connections = new LinkedHashMap<>();
     private final Map<Member, Long> answers = new HashMap<>();
     /** By group, as its leader last said. The cluster's file may be older. */
     private final Map<String, List<Member>> members = new HashMap<>();
@@ -44,15 +44,22 @@ final class MemorySurvey {
     private ClusterConfig config;
     private long stateBytes;
     private boolean hasNews;
-    private long nextLookNs;
-    private long nextAskNs;
 
-    MemorySurvey(Parts parts, Key key) {
-        this.parts = parts;
-        this.key = key;
-        config = parts.config();
-        nextLookNs = parts.platform().nanoTime();
-        nextAskNs = nextLookNs;
+    MemorySurvey(
+            Platform platform,
+            String ownGroup,
+            ReplicaView replica,
+            Host host,
+            Proposer proposer,
+            Survey survey,
+            ClusterConfig config) {
+        this.platform = platform;
+        this.ownGroup = ownGroup;
+        this.replica = replica;
+        this.host = host;
+        this.proposer = proposer;
+        this.survey = survey;
+        this.config = config;
     }
 
     /** Until it is called, this node limits nothing and asks nobody. */
@@ -65,57 +72,36 @@ final class MemorySurvey {
     }
 
     DirectBuffer answer() {
-        return Answer.CODEC.encode(new Answer(
-                stateBytes, parts.replica().isLeading() ? parts.replica().members() : List.of()));
+        return Answer.CODEC.encode(new Answer(stateBytes, replica.isLeading() ? replica.members() : List.of()));
     }
 
     void poll(long nowNs) {
-        if (nowNs - nextLookNs < 0) {
+        if (!survey.isDue(nowNs)) {
             return;
         }
-        nextLookNs = nowNs + LOOK_NS;
-        if (stateBytes == 0 || !parts.replica().isLeading() || !(parts.host().machine() instanceof OmsMachine oms)) {
-            connections.values().forEach(NodeConnection::close);
-            connections.clear();
+        if (stateBytes == 0 || !replica.isLeading() || !(host.machine() instanceof OmsMachine oms)) {
+            survey.stop(nowNs);
             answers.clear();
-            nextAskNs = nowNs;
             return;
         }
-        connections.values().forEach(connection -> connection.poll(nowNs));
-        if (nowNs - nextAskNs >= 0) {
-            nextAskNs = nowNs + ASK_NS;
-            askAll();
+        members.put(ownGroup, replica.members());
+        List<String> groups = new ArrayList<>(matchingGroups());
+        groups.add(ownGroup);
+        if (survey.poll(nowNs, membersOf(groups))) {
+            groups.forEach(group -> membersOf(List.of(group)).forEach(member -> ask(group, member)));
         }
-        if (hasNews && parts.replica().hasRoom()) {
+        if (hasNews && replica.hasRoom()) {
             hasNews = false;
             proposeIfChanged(oms.capacities().memory(), oms.rules().started());
         }
     }
 
-    private void askAll() {
-        members.put(parts.group(), parts.replica().members());
-        List<String> groups = new ArrayList<>(matchingGroups());
-        groups.add(parts.group());
-        List<Member> all = membersOf(groups);
-        connections.forEach((member, connection) -> {
-            if (!all.contains(member)) {
-                connection.close();
-            }
-        });
-        connections.values().removeIf(NodeConnection::isClosed);
-        groups.forEach(group -> membersOf(List.of(group)).forEach(member -> ask(group, member)));
-    }
-
     private void ask(String group, Member member) {
-        if (member.name().equals(parts.replica().name())) {
+        if (member.name().equals(replica.name())) {
             onAnswer(group, member, new Answer(stateBytes, List.of()));
-            return;
+        } else {
+            survey.ask(member, NodeMessage.GetMemory::new, body -> onAnswer(group, member, Answer.CODEC.decode(body)));
         }
-        // One that does not answer is asked again in the next round.
-        var unused = connections
-                .computeIfAbsent(member, absent -> new NodeConnection(parts.platform(), member, key))
-                .control(NodeMessage.GetMemory::new, PATIENCE)
-                .thenAccept(body -> onAnswer(group, member, Answer.CODEC.decode(body)));
     }
 
     private void onAnswer(String group, Member member, Answer answer) {
@@ -132,17 +118,14 @@ final class MemorySurvey {
         List<String> matching = matchingGroups();
         int omsGroups = config.groups("oms");
         OmsCall.SetMemory found = new OmsCall.SetMemory(
-                least(List.of(parts.group()), logged.stateBytes(), bytes -> bytes),
+                least(List.of(ownGroup), logged.stateBytes(), bytes -> bytes),
                 least(matching, logged.matchingOrders(), bytes -> Math.max(1, ordersIn(bytes) / omsGroups)),
                 matching.size(),
                 rules >= 3 ? omsGroups : 0);
         if (!found.equals(logged)) {
-            parts.platform()
-                    .log("capacities now fit " + (found.stateBytes() >> 20) + " MiB here"
-                            + (found.matchingOrders() == 0
-                                    ? ""
-                                    : " and " + found.matchingOrders() + " orders in matching"));
-            parts.proposer().propose(new LogCommand.Call(OmsCall.CODEC.encode(found)), applied -> {});
+            platform.log("capacities now fit " + (found.stateBytes() >> 20) + " MiB here"
+                    + (found.matchingOrders() == 0 ? "" : " and " + found.matchingOrders() + " orders in matching"));
+            proposer.propose(new LogCommand.Call(OmsCall.CODEC.encode(found)), applied -> {});
         }
     }
 

@@ -9,8 +9,12 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.metrics.Readings;
@@ -25,7 +29,6 @@ import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Repairer;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -34,20 +37,28 @@ import java.util.stream.Stream;
 
 /** One replica of order management, matching or the bus: its parts and its duty cycle. */
 public final class Node {
-    private final Parts parts;
+    private final Platform platform;
+    private final ClusterConfig config;
+    private final Buffers buffers;
+    private final Proposer proposer;
+    private final Host host;
     private final Replica replica;
     private final Routes routes;
     private final Pressures pressures;
     private final Valve valve;
+    private final Relays relays = new Relays();
+    private final Batches batches;
     private final Requests requests;
     private final Feeds feeds;
     private final Detour detour;
     private final MemorySurvey memory;
     private final RulesSurvey rules;
+    private final Upkeep upkeep;
     private final Port port;
+    private final Lead lead;
     private final Repairer repairer;
-    /** Gateways read reports from followers. */
-    private final boolean sharesCommits;
+    private final NodeMetrics metrics;
+    private final boolean isOms;
 
     /** A node that uses the built-in bus. */
     public Node(Platform platform, ClusterConfig config, String name, Key key, Disk disk, Scratchpad witness)
@@ -58,27 +69,56 @@ public final class Node {
     public Node(
             Platform platform, ClusterConfig config, String name, Key key, Disk disk, Scratchpad witness, BusAccess bus)
             throws IOException {
+        this.platform = platform;
+        this.config = config;
         Settings settings = settings(config, name);
+        String group = settings.group();
+        isOms = Streams.kind(group).equals("oms");
         Tuning tuning = config.tuning();
-        Buffers buffers =
-                new Buffers(platform, disk, settings.groupStamp(), tuning.streamSegmentBytes(), tuning.ringBytes());
-        Proposer proposer = new Proposer(platform, this::replica, tuning.ringBytes());
-        Host host = new Host(
-                platform.computeWorker("apply"), buffers, outboxes -> machineOf(settings.group(), outboxes), proposer);
+        buffers = new Buffers(platform, disk, settings.groupStamp(), tuning.streamSegmentBytes(), tuning.ringBytes());
+        proposer = new Proposer(platform, this::replica, tuning.ringBytes());
+        host = new Host(platform.computeWorker("apply"), buffers, outboxes -> machineOf(group, outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
         buffers.adoptFiles();
-        parts = new Parts(platform, config, settings.group(), buffers, host, replica, proposer, new HashMap<>());
-        routes = new Routes(parts, new BuiltInBus(platform, config, key), bus);
-        sharesCommits = parts.kind().equals("oms");
-        pressures = new Pressures(parts, routes);
-        valve = new Valve(parts, pressures);
-        requests = new Requests(parts, pressures, valve);
-        feeds = new Feeds(parts);
-        detour = new Detour(parts, routes);
-        memory = new MemorySurvey(parts, key);
-        rules = new RulesSurvey(parts, key);
-        Upkeep upkeep = new Upkeep(parts, requests, memory, disk);
-        port = new Port(parts, routes, new Duties(requests, feeds, upkeep, detour), this::settledStatus);
+        routes = new Routes(
+                new Parts(platform, config, group, buffers, host, proposer),
+                new BuiltInBus(platform, config, key),
+                bus);
+        long budgetBytes = tuning.streamBudgetBytes();
+        pressures = new Pressures(Streams.kind(group).equals("bus"), budgetBytes, buffers, replica.handovers(), routes);
+        valve = new Valve(platform, group, replica, host, proposer, pressures);
+        Confirmations confirmations = new Confirmations(platform.nanoTime());
+        batches = new Batches(replica, proposer, valve, confirmations);
+        Guests guests = new Guests(host, buffers, budgetBytes);
+        requests = new Requests(
+                config.id(),
+                group,
+                replica,
+                host,
+                proposer,
+                relays,
+                guests,
+                pressures,
+                confirmations,
+                platform.nanoTime());
+        feeds = new Feeds(platform, group, replica, buffers, relays, tuning.streamSegmentBytes());
+        detour = new Detour(platform, replica, replica.handovers(), routes, settings.electionTimeoutNs());
+        memory = new MemorySurvey(platform, group, replica, host, proposer, new Survey(platform, key), config);
+        rules = new RulesSurvey(platform, replica, host, proposer, new Survey(platform, key));
+        upkeep = new Upkeep(
+                platform,
+                config.generation(),
+                group,
+                replica,
+                host,
+                proposer,
+                batches,
+                memory,
+                disk,
+                replica::replayInto);
+        port = new Port(platform, replica.inbox(), host, new Dispatch());
+        lead = new Lead(replica, port.sessions(), this::onLeadChanged);
+        metrics = new NodeMetrics(replica, host, buffers, proposer, routes, pressures);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, port);
         platform.add(this::run);
@@ -118,16 +158,16 @@ public final class Node {
                 Stream.of(routes.intakeTrouble(), pressures.diskTrouble())
                         .filter(trouble -> !trouble.isEmpty())
                         .collect(Collectors.joining("; ")),
-                atRest && !parts.host().isPaused() ? parts.host().digest() : NodeStatus.NO_DIGEST,
+                atRest && !host.isPaused() ? host.digest() : NodeStatus.NO_DIGEST,
                 routes.outputs(),
-                parts.host().inputs());
-        List<String> own = atRest && parts.host().machine() instanceof OmsMachine oms ? oms.alarms() : List.of();
+                host.inputs());
+        List<String> own = atRest && host.machine() instanceof OmsMachine oms ? oms.alarms() : List.of();
         return status.withAlarms(
                 Stream.concat(own.stream(), routes.alarms().stream()).toList());
     }
 
     public void measure(Readings readings) {
-        NodeMetrics.measure(parts, routes, pressures, port.sessions(), readings);
+        metrics.measure(port.sessions(), readings);
     }
 
     /** Whether this group has revoked a key. Any thread may ask. */
@@ -137,12 +177,7 @@ public final class Node {
 
     /** The state machine, for reading on the loop. It is replaced when a snapshot is installed. */
     public Machine machine() {
-        return parts.host().machine();
-    }
-
-    private NodeStatus settledStatus() {
-        replica.settleMachine();
-        return status();
+        return host.machine();
     }
 
     private Replica replica() {
@@ -173,43 +208,112 @@ public final class Node {
         };
     }
 
+    /** Starts or stops what only a leader does. Nothing that was asked of one leader is done or answered by the next. */
+    private void onLeadChanged(boolean wasHeld) {
+        proposer.forget();
+        relays.forget();
+        batches.clear();
+        port.sessions().forEach(requests::forget);
+        if (wasHeld) {
+            feeds.onLeadLost();
+            port.sessions().stream().filter(session -> session.submitting).forEach(session -> session.link.close());
+        }
+        if (replica.isLeading()) {
+            upkeep.onLeadWon();
+        }
+        routes.lead(replica.isLeading() ? new Epoch(config.id(), config.generation(), replica.term()) : null);
+        platform.log(replica.isLeading() ? "leading in term " + replica.term() : "no longer leading");
+    }
+
     /** Duties that read the machine wait until it is not lent out, so that the loop never waits for them. */
     private void lookAtMachine(long nowNs) {
         if (replica.isMachineAtRest()) {
             memory.poll(nowNs);
             rules.poll(nowNs);
-            if (port.lead.isHeld()) {
+            if (lead.isHeld()) {
                 valve.poll(nowNs);
             }
         }
     }
 
     private boolean run(long nowNs) {
-        port.lead.notice();
+        lead.notice();
         routes.flushIntakes();
         replica.receive(nowNs);
-        port.lead.notice();
-        requests.flush(nowNs);
+        batches.poll(nowNs);
         replica.forward(nowNs);
         lookAtMachine(nowNs);
         boolean more = replica.apply(nowNs);
-        port.lead.notice();
+        // Applying can confirm a new leader's state, or dispute it.
+        lead.notice();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs);
         detour.poll(nowNs);
-        lookAtMachine(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
-        if (port.lead.isHeld()) {
+        if (lead.isHeld()) {
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);
-        if (sharesCommits) {
+        if (isOms) {
+            // Gateways read reports from followers.
             replica.shareCommit(nowNs);
         }
-        port.lead.notice();
-        parts.buffers().poll(nowNs);
+        buffers.poll(nowNs);
         repairer.poll(nowNs);
         more |= port.poll(nowNs);
         return more;
+    }
+
+    /** Passes each client's message to the part of the node that it is for. */
+    private final class Dispatch implements Port.Listener {
+        @Override
+        public void onMessage(Session session, NodeMessage message) {
+            lead.notice();
+            if (message instanceof NodeMessage.Submit submit) {
+                session.require(session.scope() == Scope.NODE && isOms, "submit requests to this group");
+                batches.onSubmit(session, submit.batch());
+            } else if (message instanceof NodeMessage.Append append) {
+                requests.onAppend(session, append);
+            } else if (message instanceof NodeMessage.Fence fence) {
+                requests.onFence(session, fence);
+            } else if (message instanceof NodeMessage.Call call) {
+                requests.onCall(session, call);
+            } else if (message instanceof NodeMessage.Upkeep request) {
+                upkeep.onRequest(session, request);
+            } else if (message instanceof NodeMessage.Control control) {
+                requests.onControl(session, control, replica::control);
+            } else if (message instanceof NodeMessage.Subscribe subscribe) {
+                feeds.onSubscribe(session, subscribe);
+            } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
+                feeds.onSubscribe(session, subscribe);
+            } else if (message instanceof NodeMessage.Credit credit) {
+                feeds.onCredit(session, credit);
+            } else if (message instanceof NodeMessage.Unsubscribe unsubscribe) {
+                feeds.onUnsubscribe(session, unsubscribe);
+            } else if (message instanceof NodeMessage.SubscribeAccounts subscribe) {
+                feeds.onSubscribe(session, subscribe);
+            } else if (message instanceof NodeMessage.ChangeAccounts change) {
+                feeds.onChange(session, change);
+            } else if (message instanceof NodeMessage.GetEnd question) {
+                feeds.onGetEnd(session, question);
+            } else if (message instanceof NodeMessage.Watch watch) {
+                detour.onWatch(session.link.identity(), watch.stranded());
+                lead.onWatch(session);
+            } else if (message instanceof NodeMessage.GetStatus) {
+                replica.settleMachine();
+                session.send(new NodeMessage.Status(status()));
+            } else {
+                throw new MalformedException(
+                        "a node does not take " + message.getClass().getSimpleName());
+            }
+        }
+
+        @Override
+        public void onClose(Session session) {
+            batches.forget(session);
+            requests.forget(session);
+            feeds.forget(session);
+            upkeep.forget(session);
+        }
     }
 }

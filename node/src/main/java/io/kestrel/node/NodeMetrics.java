@@ -5,38 +5,35 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.replication.Replica;
+import io.kestrel.stream.Buffers;
+import io.kestrel.stream.Host;
+import io.kestrel.stream.Proposer;
 import java.util.Collection;
 import java.util.List;
 
 /** Reads the metrics of a replica's streams, connections and state machine. */
 @SuppressWarnings("EnumOrdinal") // Pressure is shown as its rank.
-final class NodeMetrics {
+record NodeMetrics(Replica replica, Host host, Buffers buffers, Proposer proposer, Routes routes, Pressures pressures) {
     private static final List<String> ROLES = List.of("leader", "follower", "candidate", "recovering");
 
-    private NodeMetrics() {}
-
-    static void measure(Parts parts, Routes routes, Pressures pressures, Collection<Session> sessions, Readings out) {
+    void measure(Collection<Session> sessions, Readings out) {
         // Node.status() would also compute a digest, which no metric shows.
-        NodeStatus status = parts.replica()
-                .status(
-                        routes.intakeTrouble(),
-                        0,
-                        routes.outputs(),
-                        parts.host().inputs());
+        NodeStatus status = replica.status(routes.intakeTrouble(), 0, routes.outputs(), host.inputs());
         for (String role : ROLES) {
             out.add(Metric.ROLE, role, role.equals(status.role()));
         }
         out.readyIf(status.waitingFor().isEmpty());
-        out.add(Metric.DISK_FREE_BYTES, parts.buffers().freeBytes());
+        out.add(Metric.DISK_FREE_BYTES, buffers.freeBytes());
         out.add(Metric.PRESSURE, pressures.overall().ordinal());
-        out.add(Metric.STREAM_BUDGET_BYTES, parts.config().tuning().streamBudgetBytes());
+        out.add(Metric.STREAM_BUDGET_BYTES, pressures.budgetBytes);
         out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
         out.add(Metric.ALARM, "topic_broken", !routes.alarms().isEmpty());
-        out.add(Metric.QUEUE_ITEMS, "proposals", parts.proposer().waiting());
-        parts.replica().measure(out);
-        parts.proposer().stopwatch().measure(out);
+        out.add(Metric.QUEUE_ITEMS, "proposals", proposer.waiting());
+        replica.measure(out);
+        proposer.stopwatch().measure(out);
         for (NodeStatus.Output stream : status.outputs()) {
-            measure(stream, parts.replica().isLeading(), out);
+            measure(stream, replica.isLeading(), out);
             out.add(
                     Metric.STREAM_PRESSURE,
                     stream.name(),
@@ -53,7 +50,7 @@ final class NodeMetrics {
             out.add(Metric.QUEUE_BYTES, "unanswered", session.unansweredBytes);
             out.add(Metric.QUEUE_BYTES, "to_clients", session.link.queuedBytes());
         }
-        if (parts.host().machine() instanceof OmsMachine oms) {
+        if (host.machine() instanceof OmsMachine oms) {
             measure(oms, out);
         }
     }

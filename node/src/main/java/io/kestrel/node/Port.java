@@ -5,43 +5,40 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Writer;
-import io.kestrel.replication.Replica;
+import io.kestrel.replication.Inbox;
+import io.kestrel.stream.Host;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
-/** Checks each caller's key, and passes its messages to the part of the node that they are for. */
+/** Keeps a session for each caller, checks its key, and passes its messages on in that key's own time. */
 final class Port implements Link.Listener {
-    final Lead lead;
+    interface Listener {
+        void onMessage(Session session, NodeMessage message);
 
-    private final Parts parts;
-    private final Replica replica;
-    private final Requests requests;
-    private final Feeds feeds;
-    private final Upkeep upkeep;
+        void onClose(Session session);
+    }
+
+    private final Inbox peers;
+    private final Host host;
     private final Shares shares;
-    private final Supplier<NodeStatus> status;
+    private final Listener listener;
     private final Writer out = new Writer();
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
     private int revocationsEnforced;
     private volatile Set<Identity> refused = Set.of();
 
-    Port(Parts parts, Routes routes, Duties duties, Supplier<NodeStatus> status) {
-        this.parts = parts;
-        this.replica = parts.replica();
-        this.requests = duties.requests();
-        this.feeds = duties.feeds();
-        this.upkeep = duties.upkeep();
-        this.status = status;
-        this.shares = new Shares(parts);
-        this.lead = new Lead(parts, routes, duties, sessions.values());
+    Port(Platform platform, Inbox peers, Host host, Listener listener) {
+        this.peers = peers;
+        this.host = host;
+        this.shares = new Shares(platform, host::appliedIndex);
+        this.listener = listener;
     }
 
     Collection<Session> sessions() {
@@ -58,8 +55,8 @@ final class Port implements Link.Listener {
         return shares.poll(nowNs);
     }
 
-    void enforceRevocations() {
-        Set<Identity> revoked = parts.host().revoked();
+    private void enforceRevocations() {
+        Set<Identity> revoked = host.revoked();
         if (revoked.size() != revocationsEnforced) {
             revocationsEnforced = revoked.size();
             refused = revoked;
@@ -83,7 +80,7 @@ final class Port implements Link.Listener {
         Session session = requireNonNull(sessions.get(link));
         if (frame.capacity() > 0 && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
             session.require(session.scope() == Scope.NODE, "take part in replication");
-            replica.inbox().onFrame(link, frame);
+            peers.onFrame(link, frame);
         } else if (session.scope() == Scope.NODE) {
             handle(session, frame);
         } else {
@@ -93,49 +90,11 @@ final class Port implements Link.Listener {
 
     private void handle(Session session, DirectBuffer frame) {
         NodeMessage message = NodeMessage.CODEC.decode(frame);
-        if (revocationsEnforced > 0 && parts.host().revoked().contains(session.link.identity())) {
+        if (revocationsEnforced > 0 && host.revoked().contains(session.link.identity())) {
             session.closeAsRevoked();
             return;
         }
-        lead.notice();
-        dispatch(session, message);
-    }
-
-    private void dispatch(Session session, NodeMessage message) {
-        if (message instanceof NodeMessage.Submit submit) {
-            requests.onSubmit(session, submit.batch());
-        } else if (message instanceof NodeMessage.Append append) {
-            requests.onAppend(session, append);
-        } else if (message instanceof NodeMessage.Fence fence) {
-            requests.onFence(session, fence);
-        } else if (message instanceof NodeMessage.Call call) {
-            requests.onCall(session, call);
-        } else if (message instanceof NodeMessage.Upkeep request) {
-            upkeep.onRequest(session, request);
-        } else if (message instanceof NodeMessage.Control control) {
-            requests.onControl(session, control);
-        } else if (message instanceof NodeMessage.Subscribe subscribe) {
-            feeds.onSubscribe(session, subscribe);
-        } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
-            feeds.onSubscribe(session, subscribe);
-        } else if (message instanceof NodeMessage.Credit credit) {
-            feeds.onCredit(session, credit);
-        } else if (message instanceof NodeMessage.Unsubscribe unsubscribe) {
-            feeds.onUnsubscribe(session, unsubscribe);
-        } else if (message instanceof NodeMessage.SubscribeAccounts subscribe) {
-            feeds.onSubscribe(session, subscribe);
-        } else if (message instanceof NodeMessage.ChangeAccounts change) {
-            feeds.onChange(session, change);
-        } else if (message instanceof NodeMessage.GetEnd question) {
-            feeds.onGetEnd(session, question);
-        } else if (message instanceof NodeMessage.Watch watch) {
-            lead.onWatch(session, watch);
-        } else if (message instanceof NodeMessage.GetStatus) {
-            session.send(new NodeMessage.Status(status.get()));
-        } else {
-            throw new MalformedException(
-                    "a node does not take " + message.getClass().getSimpleName());
-        }
+        listener.onMessage(session, message);
     }
 
     @Override
@@ -143,10 +102,8 @@ final class Port implements Link.Listener {
         Session session = sessions.remove(link);
         if (session != null) {
             session.onClosed();
-            requests.forget(session);
-            feeds.forget(session);
-            upkeep.forget(session);
-            replica.inbox().onClose(link);
+            listener.onClose(session);
+            peers.onClose(link);
         }
     }
 }

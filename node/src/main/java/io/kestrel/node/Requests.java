@@ -15,30 +15,36 @@ import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Machine;
+import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Relay;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's handling of what clients want in the log: fences, blocks, calls and gateways' batches. */
+/** The leader's handling of what clients want in the log: fences, blocks, calls and operators' requests. */
 final class Requests {
-
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
-    private final Parts parts;
+    private final String cluster;
+    private final String group;
+    private final String kind;
+    private final ReplicaView replica;
+    private final Host host;
+    private final Proposer proposer;
+    private final Relays relays;
+    private final Guests guests;
     private final Pressures pressures;
-
     private final Confirmations confirmations;
-
-    private final Batches batches;
 
     /** The streams from nodes that the machine has said it takes, so that no later block waits to ask it. */
     private final Set<String> ownStreams = new HashSet<>();
@@ -46,13 +52,28 @@ final class Requests {
     private Pressure pressure = Pressure.NONE;
     private long nextPressureNs;
 
-    Requests(Parts parts, Pressures pressures, Valve valve) {
-        this.parts = parts;
+    Requests(
+            String cluster,
+            String group,
+            ReplicaView replica,
+            Host host,
+            Proposer proposer,
+            Relays relays,
+            Guests guests,
+            Pressures pressures,
+            Confirmations confirmations,
+            long nowNs) {
+        this.cluster = cluster;
+        this.group = group;
+        this.kind = Streams.kind(group);
+        this.replica = replica;
+        this.host = host;
+        this.proposer = proposer;
+        this.relays = relays;
+        this.guests = guests;
         this.pressures = pressures;
-
-        this.confirmations = new Confirmations(parts.platform().nanoTime());
-        this.batches = new Batches(parts.proposer(), valve, confirmations);
-        this.nextPressureNs = parts.platform().nanoTime();
+        this.confirmations = confirmations;
+        this.nextPressureNs = nowNs;
     }
 
     void poll(long nowNs) {
@@ -61,42 +82,12 @@ final class Requests {
             pressure = pressures.overall();
         }
         confirmations.poll(nowNs);
-        batches.poll(nowNs);
-    }
-
-    /** Proposes the batches that this turn has read, unless they had better wait for more. */
-    void flush(long nowNs) {
-        batches.poll(nowNs);
-    }
-
-    /** Nothing that was asked of one leader is done or answered by the next. */
-    void forgetAll(Collection<Session> sessions) {
-        batches.clear();
-        sessions.forEach(this::forget);
-    }
-
-    /** See {@link Valve#hold}. */
-    void hold(int millis) {
-        batches.hold(millis);
     }
 
     void forget(Session session) {
-        batches.forget(session);
+
         confirmations.forget(session);
         session.forgetRequests();
-    }
-
-    void onSubmit(Session session, DirectBuffer batch) {
-        session.require(
-                session.scope() == Scope.NODE && parts.kind().equals("oms"), "submit requests to " + parts.group());
-        session.submitting = true;
-        if (!parts.replica().isLeading()) {
-            // A later batch on this link could otherwise overtake the one that is dropped here.
-            session.link.close();
-            return;
-        }
-        session.charge(batch);
-        batches.add(session, batch);
     }
 
     void onFence(Session session, NodeMessage.Fence fence) {
@@ -104,7 +95,7 @@ final class Requests {
         long attempt = fence.attempt();
         if (screen(session, stream, attempt, fence.epoch())) {
             Optional<Relay> relay = relayOf(session, stream);
-            relay.ifPresent(Relay::onFenceProposed);
+
             propose(
                     session,
                     new LogCommand.Fence(
@@ -113,11 +104,12 @@ final class Requests {
                             session.scope() == Scope.PUBLISH
                                     ? session.link.identity().subject()
                                     : ""),
-                    session.charge(NOTHING),
+                    0,
                     applied -> {
                         relay.ifPresent(Relay::onFenceApplied);
                         answer(session, stream, attempt, applied.refusal());
                     });
+            relay.ifPresent(Relay::onFenceProposed);
         }
     }
 
@@ -132,94 +124,88 @@ final class Requests {
             return;
         }
         if (block.count() == 0) {
-            answer(session, stream, attempt, parts.host().inlet(stream).check(append.epoch()));
+            answer(session, stream, attempt, host.inlet(stream).check(append.epoch()));
         } else {
-            int cost = session.charge(block.messages());
+            int bytes = block.messages().capacity();
             Optional<Relay> relay = relayOf(session, stream);
-            relay.ifPresent(early -> early.onProposed(parts.host().inlet(stream), append.epoch(), block));
+
             // Receipts are timed by the last sequence that they confirm.
             long timedId = stream.startsWith("receipts-") && session.scope() == Scope.NODE
                     ? Receipt.lastSequenceIn(block)
                     : block.last().id();
-            propose(session, new LogCommand.Append(stream, append.epoch(), block), cost, applied -> {
-                relay.ifPresent(early -> early.onApplied(parts.host().inlet(stream), applied.refusal() != null));
+            propose(session, new LogCommand.Append(stream, append.epoch(), block), bytes, applied -> {
+                relay.ifPresent(early -> early.onApplied(host.inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null) {
                     confirmations.onAppended(session, tailOf(stream, attempt));
                     if (session.scope() == Scope.NODE) {
-                        parts.proposer().time(stream, timedId);
+                        proposer.time(stream, timedId);
                     }
                 } else {
                     answer(session, stream, attempt, applied.refusal());
                 }
             });
+            relay.ifPresent(early -> early.onProposed(host.inlet(stream), append.epoch(), block));
         }
     }
 
     private Optional<Relay> relayOf(Session publisher, String stream) {
         return publisher.scope() == Scope.NODE && stream.startsWith("results-")
-                ? Optional.of(parts.relay(stream))
+                ? Optional.of(relays.of(stream))
                 : Optional.empty();
     }
 
     /** A node that does not lead stays silent: the caller is told of each new leader, and sends again. */
     void onCall(Session session, NodeMessage.Call call) {
         long number = call.call();
-        if (!parts.replica().isLeading()) {
+        if (!replica.isLeading()) {
             return;
         }
-        String refusal = parts.host().machine().vet(session.link.identity(), call.query(), call.body());
+        Machine machine = host.machine();
+        String refusal = machine.vet(session.link.identity(), call.query(), call.body());
         if (!refusal.isEmpty()) {
             session.send(new NodeMessage.Rejected(number, refusal));
             return;
         }
-        int cost = session.charge(call.body());
+        int bytes = call.body().capacity();
         if (call.query()) {
+            session.charge(bytes);
             DirectBuffer body = Writer.copyOf(call.body());
-            parts.proposer()
-                    .confirm(() -> session.deferQuery(() -> {
-                        session.onAnswered(cost);
-                        query(session, number, body);
-                    }));
+            proposer.confirm(() -> session.deferQuery(() -> {
+                session.onAnswered(bytes);
+                query(session, number, body);
+            }));
         } else {
             propose(
                     session,
-                    new LogCommand.Call(parts.host().machine().entryFor(session.link.identity(), call.body())),
-                    cost,
+                    new LogCommand.Call(machine.entryFor(session.link.identity(), call.body())),
+                    bytes,
                     applied -> reply(session, number, requireNonNull(applied.reply())));
         }
     }
 
-    void onControl(Session session, NodeMessage.Control control) {
+    /** {@code replication} does its own part of the request first, and returns why not, or empty. */
+    void onControl(Session session, NodeMessage.Control control, Function<NodeMessage.Control, String> replication) {
         Runnable done = () -> session.send(new NodeMessage.Reply(control.call(), NOTHING));
         String refusal = session.scope() == Scope.ADMIN ? Names.objection(control) : "this needs an admin key";
-        refusal = refusal.isEmpty() ? parts.replica().control(control) : refusal;
+        refusal = refusal.isEmpty() ? replication.apply(control) : refusal;
         if (!refusal.isEmpty()) {
             session.send(new NodeMessage.Rejected(control.call(), refusal));
         } else if (control instanceof NodeMessage.Revoke revoke) {
-            propose(
-                    session,
-                    new LogCommand.Revoke(session.link.identity(), revoke.key()),
-                    session.charge(NOTHING),
-                    applied -> {
-                        if (applied.refusal() == null) {
-                            done.run();
-                        } else {
-                            session.send(new NodeMessage.Rejected(
-                                    control.call(),
-                                    parts.group() + " holds its limit of " + Host.MAX_REVOKED + " revoked keys"));
-                        }
-                    });
+            propose(session, new LogCommand.Revoke(session.link.identity(), revoke.key()), 0, applied -> {
+                if (applied.refusal() == null) {
+                    done.run();
+                } else {
+                    session.send(new NodeMessage.Rejected(
+                            control.call(), group + " holds its limit of " + Host.MAX_REVOKED + " revoked keys"));
+                }
+            });
         } else if (control instanceof NodeMessage.StartReading start) {
-            propose(
-                    session,
-                    new LogCommand.StartReading(start.stream(), start.after()),
-                    session.charge(NOTHING),
-                    applied -> done.run());
+            propose(session, new LogCommand.StartReading(start.stream(), start.after()), 0, applied -> done.run());
         } else if (control instanceof NodeMessage.ChangeMembers) {
             propose(
                     session,
                     new LogCommand.Note(session.link.identity(), "changed the members"),
-                    session.charge(NOTHING),
+                    0,
                     applied -> done.run());
         } else {
             done.run();
@@ -229,7 +215,7 @@ final class Requests {
     /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */
     private void query(Session session, long call, DirectBuffer body) {
         try {
-            reply(session, call, parts.host().machine().onQuery(body));
+            reply(session, call, host.machine().onQuery(body));
         } catch (RuntimeException e) {
             session.send(new NodeMessage.Rejected(call, "the query failed: " + e));
         }
@@ -238,17 +224,18 @@ final class Requests {
     /** A machine answers in the newest version. Matching's replies are the same in all. */
     private void reply(Session session, long call, DirectBuffer body) {
         boolean first = session.link.version() == 1;
-        if (first && parts.kind().equals("oms")) {
+        if (first && kind.equals("oms")) {
             body = OmsReply.CODEC.encode(FirstVersion.of(OmsReply.CODEC.decode(body)), 1);
-        } else if (first && parts.kind().equals("bus")) {
+        } else if (first && kind.equals("bus")) {
             body = BusCall.Cursors.CODEC.encode(BusCall.Cursors.CODEC.decode(body), 1);
         }
         session.send(new NodeMessage.Reply(call, body));
     }
 
-    private void propose(Session session, LogCommand command, int cost, Consumer<Applied> done) {
-        parts.proposer().propose(command, applied -> {
-            session.onAnswered(cost);
+    private void propose(Session session, LogCommand command, int bytes, Consumer<Applied> done) {
+        session.charge(bytes);
+        proposer.propose(command, applied -> {
+            session.onAnswered(bytes);
             done.accept(applied);
         });
     }
@@ -260,11 +247,11 @@ final class Requests {
                     "a stream's name is up to 64 lower-case letters, digits, dashes and underscores");
         }
         // The cluster's own streams come only from its nodes.
-        boolean guest = session.scope() == Scope.PUBLISH && parts.kind().equals("bus") && BusCall.isGuestStream(stream);
-        session.require(session.scope() == Scope.NODE || guest, "publish this stream to " + parts.group());
-        NodeMessage.Refusal refusal = !parts.replica().isLeading()
+        boolean guest = session.scope() == Scope.PUBLISH && kind.equals("bus") && BusCall.isGuestStream(stream);
+        session.require(session.scope() == Scope.NODE || guest, "publish this stream to " + group);
+        NodeMessage.Refusal refusal = !replica.isLeading()
                 ? NodeMessage.Refusal.NOT_LEADER
-                : !epoch.cluster().equals(parts.config().id())
+                : !epoch.cluster().equals(cluster)
                         ? NodeMessage.Refusal.OTHER_CLUSTER
                         : isWanted(session, stream, guest) ? null : NodeMessage.Refusal.NOT_WANTED;
         if (refusal != null) {
@@ -277,14 +264,14 @@ final class Requests {
         if (!guest && ownStreams.contains(stream)) {
             return true;
         }
-        if (!parts.host().machine().receives(stream)) {
+        if (!host.machine().receives(stream)) {
             return false;
         }
         if (!guest) {
             ownStreams.add(stream);
         }
         String subject = session.link.identity().subject();
-        return !guest || (pressure == Pressure.NONE && Guests.hasRoom(parts, stream, subject));
+        return !guest || (pressure == Pressure.NONE && guests.hasRoom(stream, subject));
     }
 
     private void answer(Session session, String stream, long attempt, NodeMessage.@Nullable Refusal refusal) {
@@ -292,8 +279,7 @@ final class Requests {
     }
 
     private NodeMessage.Tail tailOf(String stream, long attempt) {
-        Position tail = parts.host().inlet(stream).tail();
-        return new NodeMessage.Tail(
-                stream, attempt, tail, parts.host().machine().consumedId(stream, tail.id()), pressure);
+        Position tail = host.inlet(stream).tail();
+        return new NodeMessage.Tail(stream, attempt, tail, host.machine().consumedId(stream, tail.id()), pressure);
     }
 }

@@ -1,81 +1,67 @@
 package io.kestrel.node;
 
-import io.kestrel.client.NodeConnection;
-import io.kestrel.platform.Key;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
+import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.kestrel.stream.Proposer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A leader that knows newer rules than its log uses asks its members, and starts them once all know them. */
 final class RulesSurvey {
-    private static final long LOOK_NS = 100_000_000;
-    private static final Duration ROUND = Duration.ofSeconds(2);
+    private final Platform platform;
+    private final ReplicaView replica;
+    private final Host host;
+    private final Proposer proposer;
+    private final Survey survey;
 
-    private final Parts parts;
-    private final Key key;
-    private final List<NodeConnection> connections = new ArrayList<>();
     /** Only this round's answers count, since a member may have gone back to its old release. */
     private final Map<Member, Integer> known = new HashMap<>();
 
-    private long nextLookNs;
-    private long nextRoundNs;
-
-    RulesSurvey(Parts parts, Key key) {
-        this.parts = parts;
-        this.key = key;
-        nextLookNs = parts.platform().nanoTime();
-        nextRoundNs = nextLookNs;
+    RulesSurvey(Platform platform, ReplicaView replica, Host host, Proposer proposer, Survey survey) {
+        this.platform = platform;
+        this.replica = replica;
+        this.host = host;
+        this.proposer = proposer;
+        this.survey = survey;
     }
 
     void poll(long nowNs) {
-        if (nowNs - nextLookNs < 0) {
+        if (!survey.isDue(nowNs)) {
             return;
         }
-        nextLookNs = nowNs + LOOK_NS;
-        Rules rules = parts.host().machine().rules();
-        if (!parts.replica().isLeading() || rules.started() < Rules.BASELINE || rules.started() >= rules.known()) {
-            endRound();
+        Rules rules = host.machine().rules();
+        if (!replica.isLeading() || rules.started() < Rules.BASELINE || rules.started() >= rules.known()) {
+            survey.stop(nowNs);
             return;
         }
-        if (nowNs - nextRoundNs >= 0) {
-            nextRoundNs = nowNs + ROUND.toNanos();
-            endRound();
-            parts.replica().members().forEach(member -> ask(member, rules));
+        if (survey.poll(nowNs, replica.members())) {
+            known.clear();
+            replica.members().forEach(member -> ask(member, rules));
         }
-        connections.forEach(connection -> connection.poll(nowNs));
-        int common = parts.replica().members().stream()
+        int common = replica.members().stream()
                 .mapToInt(member -> known.getOrDefault(member, 0))
                 .min()
                 .orElse(0);
-        if (common > rules.started() && parts.replica().hasRoom()) {
-            parts.platform().log("every member knows version " + common + " of the rules, so it starts");
-            parts.proposer().propose(new LogCommand.StartRules(common), applied -> {});
-            endRound();
+        if (common > rules.started() && replica.hasRoom()) {
+            platform.log("every member knows version " + common + " of the rules, so it starts");
+            proposer.propose(new LogCommand.StartRules(common), applied -> {});
+            known.clear();
         }
     }
 
     private void ask(Member member, Rules own) {
-        if (member.name().equals(parts.replica().name())) {
+        if (member.name().equals(replica.name())) {
             known.put(member, own.known());
-            return;
+        } else {
+            survey.ask(
+                    member,
+                    NodeMessage.GetRules::new,
+                    body -> known.put(member, Rules.CODEC.decode(body).known()));
         }
-        NodeConnection connection = new NodeConnection(parts.platform(), member, key);
-        connections.add(connection);
-        // One that does not answer is asked again in the next round.
-        var unused = connection
-                .control(NodeMessage.GetRules::new, ROUND)
-                .thenAccept(body -> known.put(member, Rules.CODEC.decode(body).known()));
-    }
-
-    private void endRound() {
-        connections.forEach(NodeConnection::close);
-        connections.clear();
-        known.clear();
     }
 }

@@ -9,8 +9,10 @@ import io.kestrel.replication.Replica;
 import io.kestrel.stream.AccountFeed;
 import io.kestrel.stream.Feed;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -39,7 +41,7 @@ final class Session {
 
     final Link link;
     final Share share;
-    final Map<Long, Feed> feeds = new LinkedHashMap<>();
+    final List<Feed> feeds = new ArrayList<>();
     final Map<Long, AccountFeed> accountFeeds = new LinkedHashMap<>();
 
     /** A gateway's batches that are waiting for room in the log. */
@@ -84,16 +86,15 @@ final class Session {
         share.onSent(out.length());
     }
 
-    /** Counts a request against what the link may have unanswered. Returns its size, for {@link #onAnswered}. */
-    int charge(DirectBuffer body) {
-        if (body.capacity() > Replica.MAX_BODY_BYTES) {
+    /** Counts a request against what the link may have unanswered. It is owed an {@link #onAnswered}. */
+    void charge(int bodyBytes) {
+        if (bodyBytes > Replica.MAX_BODY_BYTES) {
             throw new MalformedException("a request is at most " + Replica.MAX_BODY_BYTES + " bytes");
         }
-        unansweredBytes += body.capacity() + OVERHEAD_BYTES;
+        unansweredBytes += bodyBytes + OVERHEAD_BYTES;
         if (unansweredBytes > MAX_UNANSWERED_BYTES) {
             throw new MalformedException("more than " + MAX_UNANSWERED_BYTES + " bytes are unanswered");
         }
-        return body.capacity();
     }
 
     void onAnswered(int bodyBytes) {

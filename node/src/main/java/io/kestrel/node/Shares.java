@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Does the work that is no part of an order's path: every query, and whatever else comes with a key that is not a node's.
@@ -20,17 +21,19 @@ final class Shares {
     /** A log that has not moved for this long has no orders to yield to. */
     private static final long IDLE_NS = 100_000_000;
 
-    private final Parts parts;
     private final Platform platform;
+    private final LongSupplier applied;
+
     private final Map<Identity, Share> bySubject = new HashMap<>();
     private final Deque<Share> turns = new ArrayDeque<>();
     private final Allowance time;
     private long appliedIndex;
     private long movedNs;
 
-    Shares(Parts parts) {
-        this.parts = parts;
-        this.platform = parts.platform();
+    Shares(Platform platform, LongSupplier applied) {
+        this.platform = platform;
+        this.applied = applied;
+
         this.time = new Allowance(platform.nanoTime(), BURST_NS, BURST_NS);
         this.movedNs = platform.nanoTime();
     }
@@ -50,8 +53,8 @@ final class Shares {
 
     /** Returns whether anything was done, after which the loop should not rest. */
     boolean poll(long nowNs) {
-        if (appliedIndex != parts.host().appliedIndex()) {
-            appliedIndex = parts.host().appliedIndex();
+        if (appliedIndex != applied.getAsLong()) {
+            appliedIndex = applied.getAsLong();
             movedNs = nowNs;
         }
         boolean yields = nowNs - movedNs < IDLE_NS;

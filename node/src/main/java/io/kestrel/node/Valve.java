@@ -1,10 +1,14 @@
 package io.kestrel.node;
 
 import io.kestrel.oms.OmsMachine;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;
+import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Proposer;
 import java.util.List;
 
 /**
@@ -23,7 +27,11 @@ final class Valve {
 
     private static final long LEAST_REFUSALS_BYTES = 64 << 10;
 
-    private final Parts parts;
+    private final Platform platform;
+    private final String group;
+    private final ReplicaView replica;
+    private final Host host;
+    private final Proposer proposer;
     private final Pressures pressures;
     private long nextNs;
     private long nextTickNs;
@@ -34,32 +42,36 @@ final class Valve {
     /** The bytes of batches that may still pass. It runs down only while the group's disks are full. */
     private long roomBytes = Long.MAX_VALUE;
 
-    Valve(Parts parts, Pressures pressures) {
-        this.parts = parts;
+    Valve(Platform platform, String group, ReplicaView replica, Host host, Proposer proposer, Pressures pressures) {
+        this.platform = platform;
+        this.group = group;
+        this.replica = replica;
+        this.host = host;
+        this.proposer = proposer;
         this.pressures = pressures;
-        this.nextNs = parts.platform().nanoTime();
+        this.nextNs = platform.nanoTime();
         this.nextTickNs = nextNs;
         this.heldUntilNs = nextNs;
     }
 
     /** Closes the valve for a time, so that a backup finds the groups at rest. It opens again by itself. */
     void hold(int millis) {
-        heldUntilNs = parts.platform().nanoTime() + millis * 1_000_000L;
+        heldUntilNs = platform.nanoTime() + millis * 1_000_000L;
     }
 
     void onPassed(int bytes) {
         roomBytes -= bytes;
         if (roomBytes <= 0) {
-            parts.platform().log("requests now wait unanswered, because the disks have no room for more refusals");
+            platform.log("requests now wait unanswered, because the disks have no room for more refusals");
         }
     }
 
     boolean isOpen() {
         return !backlogged
                 && roomBytes > 0
-                && parts.platform().nanoTime() - heldUntilNs >= 0
-                && parts.replica().hasRoom()
-                && !parts.replica().isLogFull();
+                && platform.nanoTime() - heldUntilNs >= 0
+                && replica.hasRoom()
+                && !replica.isLogFull();
     }
 
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
@@ -74,21 +86,21 @@ final class Valve {
 
     /** Call it whenever the machine is at rest. */
     void poll(long nowNs) {
-        if (!(parts.host().machine() instanceof OmsMachine oms)) {
+        if (!(host.machine() instanceof OmsMachine oms)) {
             return;
         }
         backlogged = isBacklogged(oms);
-        if (nowNs - nextNs < 0 || !parts.replica().hasRoom()) {
+        if (nowNs - nextNs < 0 || !replica.hasRoom()) {
             return;
         }
         nextNs = nowNs + EVERY_NS;
         matchingGroups = oms.matchingGroups();
-        roomBytes = parts.replica().handovers().groupDiskPressure() == Pressure.FULL
+        roomBytes = pressures.ofGroupsDisks() == Pressure.FULL
                 ? Math.min(roomBytes, Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS))
                 : Long.MAX_VALUE;
         set(oms, 0, pressures.overall());
-        for (int group : matchingGroups) {
-            set(oms, group, pressures.of(Streams.orders(Streams.source(parts.group()), group)));
+        for (int matching : matchingGroups) {
+            set(oms, matching, pressures.of(Streams.orders(Streams.source(group), matching)));
         }
         if (oms.needsTicks() && nowNs - nextTickNs >= 0) {
             nextTickNs = nowNs + TICK_NS;
@@ -96,15 +108,14 @@ final class Valve {
         }
     }
 
-    private void set(OmsMachine oms, int group, Pressure level) {
-        if (oms.pressure(group) != level) {
-            parts.platform()
-                    .log("pressure on " + (group == 0 ? "the venue" : "matching-" + group) + " is now " + level);
-            propose(new OmsCall.SetPressure(group, level));
+    private void set(OmsMachine oms, int matching, Pressure level) {
+        if (oms.pressure(matching) != level) {
+            platform.log("pressure on " + (matching == 0 ? "the venue" : "matching-" + matching) + " is now " + level);
+            propose(new OmsCall.SetPressure(matching, level));
         }
     }
 
     private void propose(OmsCall call) {
-        parts.proposer().propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
+        proposer.propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
     }
 }

@@ -3,9 +3,7 @@ package io.kestrel.replication;
 import org.agrona.DirectBuffer;
 
 /** What a leader's callers may do with its log. */
-public interface Leadership {
-    /** Whether this node may take input and publish output. */
-    boolean isLeading();
+public interface Leadership extends ReplicaView {
 
     /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
     long propose(DirectBuffer command);

@@ -131,15 +131,16 @@ public final class Replica implements Leadership {
         return more;
     }
 
-    /** The last: replicates and syncs what was proposed. Returns whether work is left. */
+    /** The last: replicates and syncs what was proposed. Returns whether work is left, as after a change of lead. */
     public boolean send(long nowNs) {
         if (stopping) {
             return false;
         }
 
+        boolean led = isLeading();
         roles.poll(nowNs);
         store.flush();
-        return roles.current() instanceof Leader leader && leader.isSending();
+        return led != isLeading() || (roles.current() instanceof Leader leader && leader.isSending());
     }
 
     /** Whether the machine holds just what has been delivered, and can be read without waiting. */
@@ -159,14 +160,17 @@ public final class Replica implements Leadership {
         }
     }
 
+    @Override
     public String name() {
         return settings.name();
     }
 
+    @Override
     public long term() {
         return store.term();
     }
 
+    @Override
     public List<Member> members() {
         return peers.members();
     }
@@ -186,12 +190,12 @@ public final class Replica implements Leadership {
         return roles.current() instanceof Leader leader && leader.isReady() && !stopping;
     }
 
-    /** Whether this node has been elected, or hears one that has. */
+    @Override
     public boolean hasLeader() {
         return roles.hasLeader();
     }
 
-    /** Whether this node hears a leader, and keeps up with it. */
+    @Override
     public boolean isFollowing() {
         return roles.current() instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind();
     }
@@ -209,7 +213,7 @@ public final class Replica implements Leadership {
         }
     }
 
-    /** A readmitted node votes as soon as it holds the log, and answers once it has applied that too. */
+    @Override
     public boolean isRecovering() {
         return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < roles.answersFromIndex();
     }
@@ -223,12 +227,12 @@ public final class Replica implements Leadership {
         return inbox;
     }
 
-    /** Whether the log is keeping up, so that new input is welcome. */
+    @Override
     public boolean hasRoom() {
         return log.bytesAfter(applier.appliedIndex()) < 6 << 20;
     }
 
-    /** Whether snapshots have fallen so far behind that the log must stop growing. */
+    @Override
     public boolean isLogFull() {
         return history.isFull();
     }

@@ -57,6 +57,10 @@ public final class Feed {
         omsGroup = request.omsGroup();
     }
 
+    public long number() {
+        return request.subscription();
+    }
+
     public boolean follows() {
         return request.lastId() == Long.MAX_VALUE;
     }

@@ -9,7 +9,7 @@ import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
-import io.kestrel.replication.Replica;
+import io.kestrel.replication.StateMachine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +28,11 @@ public final class Rehearsal {
         public static final Codec<Findings> CODEC = Codec.of(Findings.class);
     }
 
+    /** Gives a spare machine the node's snapshot and its whole log. */
+    public interface Replay {
+        void into(StateMachine spare) throws IOException;
+    }
+
     private static final int PAGE_BYTES = 1 << 20;
     private static final int RING_BYTES = 64 << 20;
 
@@ -44,7 +49,7 @@ public final class Rehearsal {
     public static Findings run(
             Platform platform,
             Disk disk,
-            Replica replica,
+            Replay log,
             ComputeWorker worker,
             Function<Outboxes, Machine> factory,
             List<NodeStatus.Input> tails)
@@ -53,7 +58,7 @@ public final class Rehearsal {
                 new Rehearsal(new Buffers(new WithoutWorkers(platform), disk, "", PAGE_BYTES, RING_BYTES), tails);
         Host host = new Host(
                 worker, rehearsal.buffers, factory, applied -> rehearsal.unreached.removeIf(rehearsal::compare));
-        replica.replayInto(host);
+        log.into(host);
         // The last entry may have paused, and written more since it was reported.
         rehearsal.unreached.removeIf(rehearsal::compare);
         return new Findings(host.positions(), rehearsal.contradicted);
