@@ -1,6 +1,20 @@
 package io.kestrel.lab.oms;
 
-import io.kestrel.lab.tape.Funding;
+import io.kestrel.stream.Buffers;
+import io.kestrel.platform.ComputeWorker;
+import io.kestrel.platform.Disk;
+import java.util.EnumMap;
+import java.io.IOException;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.platform.Platform;
+import java.util.stream.Stream;
+import io.kestrel.config.Tuning;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.lab.oms.RecordedLog.Entry;
+import io.kestrel.lab.oms.RecordedLog.Pass;
+import io.kestrel.stream.Host;
+import java.lang.reflect.Proxy;
 import io.kestrel.lab.tape.Generator;
 import io.kestrel.lab.tape.Holdings;
 import io.kestrel.lab.tape.Tape;
@@ -42,8 +56,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times the order-management machine alone on a generated tape: each request, its receipt and its results. Each phase's
- * log is made first, with the real matcher, and then applied as a follower would apply it. {@code oms/bench} runs it.
+ * Times what one order-management replica does with committed entries: the machine, its outboxes and its message
+ * buffers, with no disk or socket. Each phase's log is made first, and then applied. {@code oms/bench} runs it.
  */
 final class OmsBenchmark {
     private static final int ACCOUNTS = 40_000;
@@ -51,201 +65,126 @@ final class OmsBenchmark {
     private static final int MILLION = 1_000_000;
     private static final int WARM_UP_MILLIONS = 4;
     private static final int USUAL_BATCH = 300;
-    private static final long TIME_MS = 1_800_000_000_000L;
+    private static final String COLD = "cold";
 
-    /** How many requests are on their way to matching and back, and as many again to the bus: 3 ms of peak load. */
-    private static final int IN_FLIGHT = 10_000;
+    /** What a cold phase reads between two entries, in place of the sockets and the other processes: four times the second cache. */
+    private static final int EVICTED_WORDS = (4 << 20) / Long.BYTES;
 
-    private static final Block NOTHING = new Block(Position.START, Position.START, new UnsafeBuffer(new byte[0]));
-
-    private final Map<String, MemoryOutbox> streams = new HashMap<>();
-    private final OmsMachine oms = new OmsMachine(1, this::stream);
-    private final MatchingMachine matcher = new MatchingMachine(1, this::stream);
-    private final Deque<Block> receiptBlocks = new ArrayDeque<>();
-    private final Deque<Block> resultBlocks = new ArrayDeque<>();
-    private final Request request = new Request();
-    private final long[] restingOrders = new long[ACCOUNTS + 1];
-    private final Writer batch = new Writer();
-    private final Tape tape;
+    private final Buffers buffers;
+    private final Host host;
     private final ByteBuffer chunk = ByteBuffer.allocate(128 << 10);
-    private int nextRow;
+    private final long[] otherMemory = new long[64 * EVICTED_WORDS];
+    private int evictions;
+    private long index;
     private @Nullable Image image;
 
-    /** A gateway's batch, then an earlier batch's receipts, then a still earlier one's results. */
-    private record Round(DirectBuffer batch, Block receipts, Excerpt results) {}
-
-    private OmsBenchmark(Tape tape) {
-        this.tape = tape;
+    private OmsBenchmark() throws IOException {
+        Tuning tuning = Tuning.DEFAULT;
+        buffers = new Buffers(idle(Platform.class), idle(Disk.class), "", tuning.streamSegmentBytes(), tuning.ringBytes());
+        host = new Host(idle(ComputeWorker.class), buffers, outboxes -> new OmsMachine(1, outboxes), applied -> {
+            if (applied.refusal() != null) {
+                throw new IllegalStateException("entry " + applied.index() + " was refused: " + applied.refusal());
+            }
+        });
     }
 
-    /** Arguments: the workload, millions of orders that rest first, millions of requests a phase, and batch sizes. */
-    public static void main(String[] args) {
+    /** Arguments: the workload, millions of orders that rest first, millions of requests a phase, and the phases. */
+    public static void main(String[] args) throws IOException {
         Workload.Mix mix = Workload.Mix.valueOf(args[0].toUpperCase(Locale.ROOT));
         int resting = Integer.parseInt(args[1]) * MILLION;
         int millions = Integer.parseInt(args[2]);
         int seconds = WARM_UP_MILLIONS + 1 + millions * (args.length - 3);
-        OmsBenchmark bench = new OmsBenchmark(
-                Generator.generate(new Workload(mix, MILLION, seconds, 0, INSTRUMENTS, ACCOUNTS, false, 1)));
-        bench.setUp();
+        RecordedLog log = new RecordedLog(new Workload(mix, MILLION, seconds, 0, INSTRUMENTS, ACCOUNTS, false, 1));
+        OmsBenchmark bench = new OmsBenchmark();
+        log.setUp().forEach(command -> bench.apply(LogCommand.CODEC.encode(command)));
         if (resting > 0) {
-            bench.run("resting", resting, USUAL_BATCH, bench::restingOrder);
+            bench.run("resting", resting, log.restingOrders(resting, USUAL_BATCH));
         }
-        bench.run("warm-up", WARM_UP_MILLIONS * MILLION, USUAL_BATCH, bench::nextOnTape);
+        bench.run("warm-up", WARM_UP_MILLIONS * MILLION, log.nextOnTape(WARM_UP_MILLIONS * MILLION, USUAL_BATCH));
         for (int at = 3; at < args.length; at++) {
-            bench.run("batches of " + args[at], millions * MILLION, Integer.parseInt(args[at]), bench::nextOnTape);
+            int batchSize = Integer.parseInt(args[at].replaceAll("\\D", ""));
+            bench.run(args[at], millions * MILLION, log.nextOnTape(millions * MILLION, batchSize));
         }
         // Half a second of the exchange's load.
-        bench.image = bench.oms.image();
-        bench.run("as a snapshot starts", 150_000, USUAL_BATCH, bench::nextOnTape);
+        List<Entry> entries = log.nextOnTape(150_000, USUAL_BATCH);
+        bench.image = bench.host.machine().image();
+        bench.run("as a snapshot starts", 150_000, entries);
     }
 
-    /** Each instrument has a twin for the orders that only rest, so that the tape gives the same results with them. */
-    private void setUp() {
-        oms.startRules(oms.rules().known(), TIME_MS);
-        matcher.startRules(matcher.rules().known(), TIME_MS);
-        change(new OmsChange.SetSupplyCap(Long.MAX_VALUE));
-        change(new OmsChange.AddAccounts(new AccountRange(1, ACCOUNTS, 1)));
-        change(new OmsChange.ListInstruments(IntStream.rangeClosed(1, 2 * INSTRUMENTS)
-                .mapToObj(id -> new Instrument(id, "I" + id, "1", "1", 1))
-                .toList()));
-        for (long holding : Holdings.on(tape)) {
-            int asset = Holdings.asset(holding);
-            Movement deposit = new Movement(Holdings.account(holding), asset, Funding.AMPLE.of(asset));
-            change(new OmsChange.Transfer("deposit " + holding, List.of(deposit)));
-        }
-        for (int account = 1; account <= ACCOUNTS; account++) {
-            Submission.login(batch, account, 1, 1, 1, 0);
-        }
-        oms.onSubmit(batch.view(), 0);
-    }
-
-    private void change(OmsChange change) {
-        OmsCall call = new OmsCall.Admin(new Identity(Scope.ADMIN, "bench", 1), change);
-        if (OmsReply.CODEC.decode(oms.onCommand(OmsCall.CODEC.encode(call), 0)) instanceof OmsReply.Failed failed) {
-            throw new IllegalStateException(failed.cause());
-        }
-    }
-
-    private Request restingOrder(int count) {
-        tape.get(count % tape.rows(), request);
-        request.action = Action.NEW;
-        request.number = ++restingOrders[request.account];
-        request.instrument += INSTRUMENTS;
-        request.buy = true;
-        request.tif = TimeInForce.GTC;
-        request.price = 1_000L + count % 500;
-        request.quantity = 1L + count % 100;
-        return request;
-    }
-
-    private Request nextOnTape(int unused) {
-        tape.get(nextRow++, request);
-        request.number += restingOrders[request.account];
-        request.target += restingOrders[request.account];
-        return request;
-    }
-
-    private List<Round> record(int requests, int batchSize, IntFunction<Request> source) {
-        List<Round> rounds = new ArrayList<>();
-        MemoryOutbox orders = new MemoryOutbox();
-        for (int sent = 0; sent + batchSize <= requests; sent += batchSize) {
-            batch.clear();
-            for (int at = 0; at < batchSize; at++) {
-                Submission.request(batch, 1, source.apply(sent + at));
-                request.write(orders.begin());
-                orders.end();
+    /** Has no effect, but for the jobs' callbacks, which it runs at once. */
+    private static <T> T idle(Class<T> type) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (self, method, args) -> {
+            if (method.getName().equals("run")) {
+                ((Runnable) args[1]).run();
             }
-            matcher.onBlock("orders-1-1", drain(orders), TIME_MS);
-            while (matcher.isPaused()) {
-                matcher.resume();
-            }
-            receiptBlocks.add(drain(stream("receipts-1-1")));
-            resultBlocks.add(drain(stream("results-1")));
-            int lag = IN_FLIGHT / batchSize;
-            rounds.add(new Round(
-                    Writer.copyOf(batch.view()),
-                    receiptBlocks.size() > lag ? receiptBlocks.remove() : NOTHING,
-                    excerptOf(resultBlocks.size() > 2 * lag ? resultBlocks.remove() : NOTHING)));
-        }
-        while (!resultBlocks.isEmpty()) {
-            Block receipts = receiptBlocks.isEmpty() ? NOTHING : receiptBlocks.remove();
-            rounds.add(new Round(NOTHING.messages(), receipts, excerptOf(resultBlocks.remove())));
-        }
-        return rounds;
+            Class<?> returned = method.getReturnType();
+            return returned.isInterface() ? idle(returned) : returned == long.class ? (Object) 0L : null;
+        }));
     }
 
-    private static Excerpt excerptOf(Block results) {
-        return Excerpt.of(results, 1, new Writer());
-    }
-
-    private static Block drain(MemoryOutbox stream) {
-        Block block = new Block(stream.trimmed(), stream.last(), Writer.copyOf(stream.written()));
-        stream.clear();
-        return block;
-    }
-
-    private void run(String phase, int requests, int batchSize, IntFunction<Request> source) {
-        List<Round> rounds = record(requests, batchSize, source);
-        List<MemoryOutbox> outputs = List.of(stream("orders-1-1"), stream("reports-1"), stream("trades-1"));
-        outputs.forEach(MemoryOutbox::clear);
-        long[] passNs = new long[3];
-        long[] bytes = new long[outputs.size()];
-        Histogram roundNs = new Histogram(3);
-        long allocated = 0;
+    private void run(String phase, int requests, List<Entry> entries) {
+        Map<Pass, Histogram> passNs = new EnumMap<>(Pass.class);
+        Stream.of(Pass.values()).forEach(pass -> passNs.put(pass, new Histogram(3)));
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        for (Round round : rounds) {
-            allocated -= threads.getCurrentThreadAllocatedBytes();
-            long startNs = System.nanoTime();
-            if (image != null) {
+        long allocated = -threads.getCurrentThreadAllocatedBytes();
+        for (Entry entry : entries) {
+            if (phase.startsWith(COLD)) {
+                evictCaches();
+            }
+            if (image != null && entry.pass() == Pass.REQUESTS) {
                 image.writeTo(chunk.clear());
             }
-            oms.onSubmit(round.batch, TIME_MS);
-            long submittedNs = System.nanoTime();
-            oms.onBlock("receipts-1-1", round.receipts, TIME_MS);
-            long answeredNs = System.nanoTime();
-            if (round.results.lastPickedId() != 0 && oms.onExcerpt("results-1", round.results) != null) {
-                throw new IllegalStateException("results were refused");
-            }
-            long endNs = System.nanoTime();
-            allocated += threads.getCurrentThreadAllocatedBytes();
-            passNs[0] += submittedNs - startNs;
-            passNs[1] += answeredNs - submittedNs;
-            passNs[2] += endNs - answeredNs;
-            roundNs.recordValue(endNs - startNs);
-            for (int at = 0; at < bytes.length; at++) {
-                bytes[at] += outputs.get(at).written().capacity();
-                outputs.get(at).clear();
-            }
+            requireNonNull(passNs.get(entry.pass())).recordValue(timedApply(entry.command()));
         }
+        allocated += threads.getCurrentThreadAllocatedBytes();
+        OmsMachine oms = (OmsMachine) host.machine();
         if (oms.strayResults() != 0 || oms.awaitingReceipt(1) != 0) {
             throw new IllegalStateException("the machine and the matcher disagree");
         }
-        double count = requests - requests % batchSize;
+        double allNs = 0;
+        StringBuilder passes = new StringBuilder();
+        for (Map.Entry<Pass, Histogram> pass : passNs.entrySet()) {
+            Histogram ns = pass.getValue();
+            allNs += ns.getMean() * (double) ns.getTotalCount();
+            passes.append(String.format(
+                    Locale.ROOT,
+                    "; %s %.0f (%d/%d/%d)",
+                    pass.getKey().name().toLowerCase(Locale.ROOT),
+                    ns.getMean() * (double) ns.getTotalCount() / requests,
+                    ns.getValueAtPercentile(50) / 1_000,
+                    ns.getValueAtPercentile(99) / 1_000,
+                    ns.getMaxValue() / 1_000));
+        }
         System.out.printf(
                 Locale.ROOT,
-                "%s: %.0f ns a request (submit %.0f, receipt %.0f, results %.0f), %.0f in the median round;"
-                        + " worst round %.1f ms; %d open;"
-                        + " bytes in batches %.1f, results %.1f, orders %.1f, reports %.1f, trades %.1f, allocated %.1f%n",
+                "%s: %.0f ns a request%s; %d open, %d bytes allocated a request, digest %x%n",
                 phase,
-                (passNs[0] + passNs[1] + passNs[2]) / count,
-                passNs[0] / count,
-                passNs[1] / count,
-                passNs[2] / count,
-                (double) roundNs.getValueAtPercentile(50) / batchSize,
-                roundNs.getMaxValue() / 1e6,
+                allNs / requests,
+                passes,
                 oms.openOrders(),
-                rounds.stream().mapToLong(round -> round.batch.capacity()).sum() / count,
-                rounds.stream()
-                                .mapToLong(round -> round.results.messages().capacity())
-                                .sum()
-                        / count,
-                bytes[0] / count,
-                bytes[1] / count,
-                bytes[2] / count,
-                allocated / count);
+                allocated / requests,
+                host.digest());
     }
 
-    private MemoryOutbox stream(String name) {
-        return streams.computeIfAbsent(name, unused -> new MemoryOutbox());
+    private long timedApply(DirectBuffer command) {
+        long startNs = System.nanoTime();
+        apply(command);
+        return System.nanoTime() - startNs;
+    }
+
+    private void apply(DirectBuffer command) {
+        host.apply(++index, RecordedLog.TIME_MS, command);
+        for (host.deliver(); host.isPaused(); host.deliver()) {
+            host.resume();
+        }
+    }
+
+    private void evictCaches() {
+        int start = evictions++ * EVICTED_WORDS & (otherMemory.length - 1);
+        long sum = 0;
+        for (int at = start; at < start + EVICTED_WORDS; at += 8) {
+            sum += otherMemory[at];
+        }
+        otherMemory[start] = sum;
     }
 }
