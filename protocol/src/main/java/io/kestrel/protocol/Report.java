@@ -46,7 +46,8 @@ public final class Report {
 
     private static final Kind[] KINDS = Kind.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
-    private static final int MAX_BYTES = 16 * Varints.MAX_BYTES;
+    private static final int MAX_BYTES = 20 * Varints.MAX_BYTES;
+    private static final int ACCEPTED = Kind.ACCEPTED.ordinal();
     private static final int KIND_MASK = 15;
     private static final int BUY = 16;
     private static final int MAKER = 32;
@@ -111,51 +112,67 @@ public final class Report {
     /** Writes the fields of its kind, and ignores the others. */
     public void write(Writer out) {
         if (kind == Kind.ACCEPTED) {
-            byte[] bytes = out.room(MAX_BYTES);
-            int at = Varints.put(bytes, writeStart(bytes, out.length(), 0), (long) group);
-            out.extendTo(Varints.putWide(bytes, at, sequence));
+            writeAccepted(out);
         } else if (kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED || kind == Kind.AMENDED) {
-            out.extendTo(writeExecution(out.room(MAX_BYTES), out.length()));
+            writeExecution(out);
         } else if (kind.isNumbered()) {
-            out.extendTo(writeStart(out.room(MAX_BYTES), out.length(), 0));
+            out.extendTo(writeStart(out.room(MAX_BYTES), out.length(), kind.ordinal()));
             writeRareKind(out);
+            out.extendTo(writeTime(out.room(Varints.MAX_BYTES), out.length()));
         } else {
             writeRareKind(out.varint(account).u8(kind.ordinal()));
         }
-        if (timeMs != 0 && kind.isNumbered()) {
-            byte[] bytes = out.room(4 * Varints.MAX_BYTES);
-            int at = Varints.putWide(bytes, out.length(), timeMs);
-            if (kind == Kind.FILL) {
-                at = Varints.put(bytes, Varints.put(bytes, at, (long) generation), (long) group);
-                at = Varints.putWide(bytes, at, resultId);
-            }
-            out.extendTo(at);
-        }
+    }
+
+    /** The same, for a caller that knows the kind to be {@link Kind#ACCEPTED}. */
+    public void writeAccepted(Writer out) {
+        byte[] bytes = out.room(MAX_BYTES);
+        int at = Varints.putSmall(bytes, writeStart(bytes, out.length(), ACCEPTED), group);
+        out.extendTo(writeTime(bytes, Varints.putWide(bytes, at, sequence)));
+    }
+
+    /** The same, for a caller that knows the kind to be one with the order's fields. */
+    public void writeExecution(Writer out) {
+        boolean isFill = kind == Kind.FILL;
+        int flags = (buy ? 1 : 0) * BUY | (filled != 0 ? TRADED : 0) | (isFill && maker ? MAKER : 0);
+        byte[] bytes = out.room(MAX_BYTES);
+        int at = writeOrder(bytes, writeStart(bytes, out.length(), kind.ordinal() | flags));
+        out.extendTo(isFill ? writeFill(bytes, at) : writeCause(bytes, at));
     }
 
     /** Of a numbered report. These methods return where they end. */
-    private int writeStart(byte[] bytes, int start, int flags) {
+    private int writeStart(byte[] bytes, int start, int head) {
         int at = Varints.put(bytes, start, (long) account);
-        bytes[at] = (byte) (kind.ordinal() | flags);
+        bytes[at] = (byte) head;
         return Varints.put(bytes, Varints.put(bytes, at + 1, number), request);
     }
 
-    private int writeExecution(byte[] bytes, int start) {
-        int flags = (buy ? 1 : 0) * BUY | (filled != 0 ? TRADED : 0) | (kind == Kind.FILL && maker ? MAKER : 0);
-        int at = Varints.put(bytes, writeStart(bytes, start, flags), (long) instrument);
+    private int writeOrder(byte[] bytes, int start) {
+        int at = Varints.put(bytes, start, (long) instrument);
         at = Varints.put(bytes, at, orderPrice);
         at = Varints.put(bytes, at, quantity);
         if (kind != Kind.CANCELLED) {
             at = Varints.put(bytes, at, open);
         }
-        if (filled != 0) {
-            at = Varints.put(bytes, Varints.put(bytes, at, filled), improvement);
+        return filled == 0 ? at : Varints.put(bytes, Varints.put(bytes, at, filled), improvement);
+    }
+
+    private int writeFill(byte[] bytes, int start) {
+        int at = maker ? start : Varints.put(bytes, start, buy ? orderPrice - price : price - orderPrice);
+        if (timeMs == 0) {
+            return at;
         }
-        if (kind != Kind.FILL) {
-            // A cause follows its order, mostly closely.
-            return Varints.put(bytes, at, cause == 0 ? 0 : cause - request + 1);
-        }
-        return maker ? at : Varints.put(bytes, at, buy ? orderPrice - price : price - orderPrice);
+        at = Varints.putSmall(bytes, writeTime(bytes, at), generation);
+        return Varints.putWide(bytes, Varints.putSmall(bytes, at, group), resultId);
+    }
+
+    private int writeCause(byte[] bytes, int at) {
+        // A cause follows its order, mostly closely.
+        return writeTime(bytes, Varints.put(bytes, at, cause == 0 ? 0 : cause - request + 1));
+    }
+
+    private int writeTime(byte[] bytes, int at) {
+        return timeMs == 0 ? at : Varints.putWide(bytes, at, timeMs);
     }
 
     private void writeRareKind(Writer out) {

@@ -30,7 +30,7 @@ public final class Trade {
 
     public void write(Writer out) {
         byte[] bytes = out.room(12 * Varints.MAX_BYTES);
-        int at = Varints.put(bytes, out.length(), (long) matchingGroup);
+        int at = Varints.putSmall(bytes, out.length(), matchingGroup);
         at = Varints.putWide(bytes, at, resultId);
         at = Varints.put(bytes, at, (long) instrument);
         at = Varints.put(bytes, at, (long) buyer);
@@ -39,8 +39,8 @@ public final class Trade {
         at = Varints.put(bytes, at, quantity);
         if (timeMs != 0) {
             at = Varints.putWide(bytes, at, timeMs);
-            at = Varints.put(bytes, at, (long) generation);
-            at = Varints.put(bytes, at, takerBuys ? 1L : 0L);
+            at = Varints.putSmall(bytes, at, generation);
+            at = Varints.putSmall(bytes, at, takerBuys ? 1 : 0);
             at = Varints.put(bytes, Varints.put(bytes, at, buyerRequest), sellerRequest);
         }
         out.extendTo(at);

@@ -42,18 +42,26 @@ public final class Varints {
 
     /** Overwrites four bytes, and returns where the varint ends. */
     public static int put(byte[] bytes, int at, int value) {
-        // Adding the upper bits to themselves opens a gap of one bit below them.
-        int spread = value + (value & -0x80);
-        spread += spread & -0x8000;
-        spread += spread & -0x800000;
-        int lastByteShift = (Integer.numberOfLeadingZeros(spread | 1) ^ 31) & 24;
-        WORDS.set(bytes, at, spread | (MORE & ((1 << lastByteShift) - 1)));
-        return at + (lastByteShift >>> 3) + 1;
+        // Adding the upper bits to themselves opens a gap of one bit below them, and adding them thrice one of two.
+        int spread = value + (value & -0x4000) * 3;
+        spread += spread & 0x3F803F80;
+        int zeros = Integer.numberOfLeadingZeros(spread | 1);
+        WORDS.set(bytes, at, spread | 0x808080 >>> (zeros & 24));
+        return at + Integer.BYTES - (zeros >>> 3);
     }
 
     /** The same for any number. */
     public static int put(byte[] bytes, int at, long value) {
         return value >>> BITS == 0 ? put(bytes, at, (int) value) : putByBytes(bytes, at, value);
+    }
+
+    /** The same for a number that nearly always fits one byte. */
+    static int putSmall(byte[] bytes, int at, int value) {
+        if (value >>> 7 != 0) {
+            return putByBytes(bytes, at, value);
+        }
+        bytes[at] = (byte) value;
+        return at + 1;
     }
 
     private static int putByBytes(byte[] bytes, int start, long value) {
@@ -88,8 +96,8 @@ public final class Varints {
         long spread = (value & 0xFFFFFFFL) | (value >>> BITS) << Integer.SIZE;
         spread += (spread & 0x0FFFC0000FFFC000L) * 3;
         spread += spread & 0x3F803F803F803F80L;
-        int lastByteShift = (Long.numberOfLeadingZeros(spread | 1) ^ 63) & 56;
-        WIDE_WORDS.set(bytes, at, spread | (WIDE_MORE & ((1L << lastByteShift) - 1)));
-        return at + (lastByteShift >>> 3) + 1;
+        int zeros = Long.numberOfLeadingZeros(spread | 1);
+        WIDE_WORDS.set(bytes, at, spread | (WIDE_MORE >>> 8) >>> (zeros & 56));
+        return at + Long.BYTES - (zeros >>> 3);
     }
 }

@@ -1,58 +1,30 @@
 package io.kestrel.lab.oms;
 
-import io.kestrel.stream.Buffers;
-import io.kestrel.platform.ComputeWorker;
-import io.kestrel.platform.Disk;
-import java.util.EnumMap;
-import java.io.IOException;
-import io.kestrel.stream.LogCommand;
-import io.kestrel.platform.Platform;
-import java.util.stream.Stream;
-import io.kestrel.config.Tuning;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.config.Tuning;
 import io.kestrel.lab.oms.RecordedLog.Entry;
 import io.kestrel.lab.oms.RecordedLog.Pass;
-import io.kestrel.stream.Host;
-import java.lang.reflect.Proxy;
-import io.kestrel.lab.tape.Generator;
-import io.kestrel.lab.tape.Holdings;
-import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.Workload;
-import io.kestrel.matching.MatchingMachine;
-import io.kestrel.matching.MemoryOutbox;
 import io.kestrel.oms.OmsMachine;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
-import io.kestrel.protocol.AccountRange;
-import io.kestrel.protocol.Action;
-import io.kestrel.protocol.Block;
-import io.kestrel.protocol.Excerpt;
-import io.kestrel.protocol.Instrument;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsChange;
-import io.kestrel.protocol.OmsChange.Movement;
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Submission;
-import io.kestrel.protocol.TimeInForce;
-import io.kestrel.protocol.Writer;
+import io.kestrel.platform.ComputeWorker;
+import io.kestrel.platform.Disk;
+import io.kestrel.platform.Platform;
 import io.kestrel.replication.Image;
+import io.kestrel.stream.Buffers;
+import io.kestrel.stream.Host;
+import io.kestrel.stream.LogCommand;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +52,8 @@ final class OmsBenchmark {
 
     private OmsBenchmark() throws IOException {
         Tuning tuning = Tuning.DEFAULT;
-        buffers = new Buffers(idle(Platform.class), idle(Disk.class), "", tuning.streamSegmentBytes(), tuning.ringBytes());
+        buffers = new Buffers(
+                idle(Platform.class), idle(Disk.class), "", tuning.streamSegmentBytes(), tuning.ringBytes());
         host = new Host(idle(ComputeWorker.class), buffers, outboxes -> new OmsMachine(1, outboxes), applied -> {
             if (applied.refusal() != null) {
                 throw new IllegalStateException("entry " + applied.index() + " was refused: " + applied.refusal());

@@ -1,8 +1,5 @@
 package io.kestrel.lab.oms;
 
-import io.kestrel.protocol.Epoch;
-import io.kestrel.stream.LogCommand;
-
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Generator;
 import io.kestrel.lab.tape.Holdings;
@@ -16,33 +13,26 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.Movement;
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
-import io.kestrel.replication.Image;
-import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
+import io.kestrel.stream.LogCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Makes order management's log from a generated tape, with the real matcher. */
 final class RecordedLog {
