@@ -4,7 +4,9 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named consumer of a published stream. Nothing that it has not committed is trimmed, however long it stays away,
@@ -12,6 +14,7 @@ import java.util.List;
  */
 public final class StreamConsumer implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int MESSAGES_PER_POLL = 100_000;
 
     private final Bus bus;
     private final String stream;
@@ -47,14 +50,19 @@ public final class StreamConsumer implements AutoCloseable {
         return new StreamConsumer(bus, stream, name, Chain.after(after));
     }
 
-    /** The next messages, or none if none came in time. Fails as {@link StreamReader#poll} does. */
+    /**
+     * The messages that have come, up to about 100,000, or none if none came in time. Fails as {@link StreamReader#poll}
+     * does, once all that came before the failure has been returned.
+     */
     public synchronized List<Message> poll(Duration wait) {
+        List<Message> messages = new ArrayList<>();
         Block block = reader.poll(wait);
-        if (block == null) {
-            return List.of();
+        while (block != null) {
+            deliveredId = block.last().id();
+            messages.addAll(Message.allOf(block));
+            block = messages.size() < MESSAGES_PER_POLL ? queuedBlock() : null;
         }
-        deliveredId = block.last().id();
-        return Message.allOf(block);
+        return messages;
     }
 
     /** Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. */
@@ -70,5 +78,14 @@ public final class StreamConsumer implements AutoCloseable {
     @Override
     public void close() {
         reader.close();
+    }
+
+    private @Nullable Block queuedBlock() {
+        try {
+            return reader.poll(Duration.ZERO);
+        } catch (KestrelException ended) {
+            // A reader that has failed does so again at the next poll.
+            return null;
+        }
     }
 }
