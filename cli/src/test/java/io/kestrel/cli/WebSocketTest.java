@@ -110,6 +110,21 @@ class WebSocketTest extends SharedVenue {
     }
 
     @Test
+    void aSymbolThatIsListedAfterABacklogOfItsRefusalsIsFound() throws Exception {
+        try (JsonTrader json = logOn(19, 1, "")) {
+            int backlog = 4_000;
+            for (int request = 1; request <= backlog; request++) {
+                json.send(order(request, "LATE", "1"));
+            }
+            for (int request = 1; request <= backlog; request++) {
+                json.expect("{'type':'refused','request':" + request + ",'outcome':'unknown_instrument'}");
+            }
+            venue.processes.ok("add-instrument --instrument 6 --symbol LATE --base 1 --quote 0 --tick 1 --lot 1");
+            json.send(order(backlog + 1, "LATE", "1")).expect("{'type':'accepted'}");
+        }
+    }
+
+    @Test
     void resumesAndResendsOnAnotherGateway() throws Exception {
         try (JsonTrader first = logOn(4, 1, "")) {
             long streamId = first.send(order(1, "I1", "1"))

@@ -56,6 +56,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private boolean paused;
     private boolean awaitingListings;
     private boolean headLookedUp;
+    /** So many of the inbox had come when the instruments were last asked for, so asking again cannot help them. */
+    private int listedMessages;
     /** A worker may ask, to skip what is no longer wanted. */
     private volatile boolean closed;
 
@@ -161,7 +163,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Asks, once for each message, about whatever it names that may be new here. Returns whether it has asked. */
     protected boolean lookUp(M message) {
         String symbol = symbolOf(message);
-        if (symbol.isEmpty() || !session().listings().mayBeStale(symbol)) {
+        if (listedMessages > 0 || symbol.isEmpty() || !session().listings().mayBeStale(symbol)) {
             return false;
         }
         refreshListings(() -> {});
@@ -171,6 +173,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Holds messages back until the instruments are up to date. */
     protected final void refreshListings(Runnable then) {
         awaitingListings = true;
+        listedMessages = inbox.size();
         session().listings().refresh(() -> {
             awaitingListings = false;
             if (!closed) {
@@ -315,6 +318,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private M take() {
         M message = peek();
         head = null;
+        listedMessages = Math.max(0, listedMessages - 1);
         inboxBytes -= bytesOf(inbox.remove());
         return message;
     }
