@@ -98,7 +98,14 @@ final class Routes {
                         () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes());
                 yield new Route(buffer, proposer, oldId, oldId);
             }
-            case "trades" -> new Route(buffer, proposer, List.of(toBus(buffer).behind(new Holdback(intakes))));
+            case "trades" -> {
+                // Only the built-in bus relays results early.
+                Publisher trades = toBus(buffer);
+                yield new Route(
+                        buffer,
+                        proposer,
+                        List.of(bus instanceof BuiltInBus ? trades.behind(new Holdback(intakes)) : trades));
+            }
             default -> new Route(buffer, proposer, List.of(toBus(buffer)));
         };
     }
