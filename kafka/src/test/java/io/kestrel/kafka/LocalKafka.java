@@ -133,7 +133,11 @@ public final class LocalKafka implements AutoCloseable {
 
     public void start(int broker) throws IOException {
         Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        // Linux shares a busy machine out by session, and every node has its own. Brokers that shared one with each
+        // other and
+        // with the load generator would starve. setsid keeps the pid.
         ProcessBuilder builder = new ProcessBuilder(
+                        "setsid",
                         java.toString(),
                         "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=warn",
                         "-Dorg.slf4j.simpleLogger.log.state.change.logger=info",
