@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.simulator.Batch;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.TracePrinter;
+import io.kestrel.state.Memory;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
@@ -49,6 +50,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (messages && replay == null) {
             throw new IllegalArgumentException("--messages needs --replay");
         }
+        Memory.checkEveryAccess();
         PrintWriter out = spec.commandLine().getOut();
         boolean passed = replay == null ? runBatch(out) : replay(replay, out);
         out.flush();

@@ -2,8 +2,6 @@ package io.kestrel.matching;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -108,8 +106,11 @@ final class Books extends Slab {
         return getLong(view(side), BEST_BOUND);
     }
 
+    /** Writes only a change. A taker that has paused sets it again, and the digest must not depend on pauses. */
     void setBestBound(int side, long key) {
-        putLong(edit(side), BEST_BOUND, key);
+        if (bestBound(side) != key) {
+            putLong(edit(side), BEST_BOUND, key);
+        }
     }
 
     /** Takes the lower of the two, with no jump to mispredict. */

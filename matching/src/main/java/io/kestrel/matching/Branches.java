@@ -2,18 +2,16 @@ package io.kestrel.matching;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
-import io.kestrel.state.Slab;
+import io.kestrel.state.RecordSlab;
 
 /**
  * The inner nodes of a side's tree. A child is a branch, or minus a leaf. The separator between two children is at
  * least every key on its left and at most every key on its right, so one price may span any number of leaves.
  */
-final class Branches extends Slab {
+final class Branches extends RecordSlab {
     static final int NONE = Pool.NONE;
     static final int FANOUT = 16;
 
@@ -116,7 +114,7 @@ final class Branches extends Slab {
         putInt(record, COUNT, count);
     }
 
-    private static void copyChild(long record, long from, long to) {
+    private void copyChild(long record, long from, long to) {
         putInt(record, CHILDREN + to, getInt(record, CHILDREN + from));
         putLong(record, to, getLong(record, from));
     }

@@ -1,7 +1,6 @@
 package io.kestrel.matching;
 
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Prefetcher;
@@ -48,7 +47,7 @@ final class Depth {
         }
 
         void set(int node, long total) {
-            putLong(edit(base() + (long) node * Long.BYTES, Long.BYTES), 0, total);
+            putCached(edit(base() + (long) node * Long.BYTES, Long.BYTES), 0, total);
         }
     }
 
@@ -65,9 +64,14 @@ final class Depth {
     void forget(int leaf) {
         if (leaves.isSummed(leaf)) {
             leaves.setSummed(leaf, false);
-            leafTotals.set(leaf, 0);
-            forgetBranch(leaves.parent(leaf));
+            dropTotal(leaf);
         }
+    }
+
+    /** For a leaf that is no longer marked as summed. */
+    void dropTotal(int leaf) {
+        leafTotals.set(leaf, 0);
+        forgetBranch(leaves.parent(leaf));
     }
 
     /** Call it before a branch gains or loses children that stay in the tree. */

@@ -1,7 +1,6 @@
 package io.kestrel.matching;
 
 import static io.kestrel.state.Fields.getInt;
-import static io.kestrel.state.Fields.putInt;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Slab;

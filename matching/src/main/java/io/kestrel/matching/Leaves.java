@@ -1,19 +1,18 @@
 package io.kestrel.matching;
 
+import static io.kestrel.state.Fields.evenIfFree;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
-import io.kestrel.state.Slab;
+import io.kestrel.state.RecordSlab;
 
 /**
  * The bottom nodes of a side's tree: up to 13 orders in priority order, in two cache lines. Entries never move within a
  * leaf. One word lists the slots by rank, four bits each, so adding and removing need no shifting and no branch. The
  * keys in a leaf share all but their low 31 bits.
  */
-final class Leaves extends Slab {
+final class Leaves extends RecordSlab {
     static final int SLOTS = 13;
     static final int NO_STAMP = -1;
 
@@ -58,6 +57,11 @@ final class Leaves extends Slab {
         return base() + (long) leaf * RECORD_BYTES;
     }
 
+    /** For a hint, which may have been freed. A free leaf is empty, and keeps its stamp and parent. */
+    private long peek(int leaf) {
+        return evenIfFree(view(leaf));
+    }
+
     private long edit(int leaf) {
         return edit(view(leaf), RECORD_BYTES);
     }
@@ -95,6 +99,10 @@ final class Leaves extends Slab {
 
     int count(int leaf) {
         return countOf(getLong(view(leaf), RANKS_WORD));
+    }
+
+    boolean isInUse(int leaf) {
+        return countOf(getLong(peek(leaf), RANKS_WORD)) > 0;
     }
 
     int order(int leaf, int rank) {
@@ -141,14 +149,14 @@ final class Leaves extends Slab {
      * this stamp.
      */
     int add(int leaf, long key, int order, int stamp) {
-        long record = edit(leaf);
-        long ranks = getLong(record, RANKS_WORD);
+        long ranks = getLong(peek(leaf), RANKS_WORD);
         int count = (int) (ranks >>> COUNT_SHIFT) & (15 | WAS_SUMMED);
         if (count >= SLOTS
                 || (int) (ranks >>> STAMP_SHIFT) == stamp
-                || getInt(record, HIGH_KEY) != (int) (key >> LOW_BITS)) {
+                || getInt(view(leaf), HIGH_KEY) != (int) (key >> LOW_BITS)) {
             return 0;
         }
+        long record = edit(leaf);
         int rank = countAtMost(record, low(key));
         long slot = slot(ranks, count);
         long moved = ((1L << (4 * count)) - 1) & -(1L << (4 * rank));
@@ -157,14 +165,14 @@ final class Leaves extends Slab {
         return fill(leaf, record, slot, low(key), order);
     }
 
-    /** Returns how many orders are left in the leaf, plus {@link #WAS_SUMMED} if it has a total to forget. */
+    /** Returns how many orders are left in the leaf, plus {@link #WAS_SUMMED} if it had a total, which is now to be dropped. */
     int remove(int place) {
         long record = edit(leafAt(place));
         long ranks = getLong(record, RANKS_WORD);
         long slot = place & 15;
         long moved = SLOTS_MASK & -(1L << (4 * rankOf(ranks, place & 15)));
         long closedUp = (ranks & ~moved) | ((ranks & SLOTS_MASK) >>> 4 & moved) | slot << (COUNT_SHIFT - 4);
-        putLong(record, RANKS_WORD, closedUp - (1L << COUNT_SHIFT));
+        putLong(record, RANKS_WORD, (closedUp & ~SUMMED) - (1L << COUNT_SHIFT));
         putInt(record, LOW_KEYS + slot, FREE);
         return ((int) (ranks >>> COUNT_SHIFT) & (15 | WAS_SUMMED)) - 1;
     }
@@ -180,7 +188,7 @@ final class Leaves extends Slab {
             long slot = slot(sourceRanks, firstRank + moved);
             long free = slot(targetRanks, countOf(targetRanks) + moved);
             int order = getInt(source, ORDERS + slot);
-            Orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_KEYS + slot), order));
+            orders.setPlaceAt(orders.edit(order), fill(to, target, free, getInt(source, LOW_KEYS + slot), order));
             putInt(source, LOW_KEYS + slot, FREE);
         }
         putLong(source, RANKS_WORD, sourceRanks - ((long) count << COUNT_SHIFT));
@@ -189,7 +197,7 @@ final class Leaves extends Slab {
 
     /** All ones if a new order with this key surely belongs in this leaf, which may be any leaf, even a free one. Else zero. */
     int claims(int leaf, int side, long key) {
-        long record = view(leaf);
+        long record = peek(leaf);
         long ranks = getLong(record, RANKS_WORD);
         int first = getInt(record, LOW_KEYS + slot(ranks, 0));
         int foreign = (getInt(record, SIDE) ^ side) | (getInt(record, HIGH_KEY) ^ (int) (key >> LOW_BITS));
@@ -211,6 +219,11 @@ final class Leaves extends Slab {
         return getInt(view(leaf), PARENT);
     }
 
+    /** Of a leaf that may have been freed. */
+    int lastParent(int leaf) {
+        return getInt(peek(leaf), PARENT);
+    }
+
     void setParent(int leaf, int branch) {
         putInt(edit(leaf), PARENT, branch);
     }
@@ -221,7 +234,7 @@ final class Leaves extends Slab {
 
     /** Whether some keys may have stopped leading to this leaf in this batch. It outlives {@link #free}. */
     boolean isNarrowed(int leaf, int stamp) {
-        return getLong(view(leaf), RANKS_WORD) >>> STAMP_SHIFT == stamp;
+        return getLong(peek(leaf), RANKS_WORD) >>> STAMP_SHIFT == stamp;
     }
 
     void setNarrowed(int leaf, int stamp) {
@@ -239,10 +252,10 @@ final class Leaves extends Slab {
 
     void setSummed(int leaf, boolean summed) {
         long record = edit(leaf);
-        putLong(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
+        putCached(record, RANKS_WORD, (getLong(record, RANKS_WORD) & ~SUMMED) | (summed ? SUMMED : 0));
     }
 
-    private static int fill(int leaf, long record, long slot, int lowKey, int order) {
+    private int fill(int leaf, long record, long slot, int lowKey, int order) {
         putInt(record, LOW_KEYS + slot, lowKey);
         putInt(record, ORDERS + slot, order);
         return leaf << 4 | (int) slot;

@@ -244,14 +244,14 @@ final class LookAhead {
 
     private void listMakersNeighbours() {
         for (int at = 0, count = takers; at < count; at++) {
-            owners.listNeighbours(orders.view(leaves.order(fronts[at], 0)), lines);
-            owners.listNeighbours(orders.view(leaves.order(fronts[at], 1)), lines);
+            owners.listNeighbours(orders.peek(leaves.order(fronts[at], 0)), lines);
+            owners.listNeighbours(orders.peek(leaves.order(fronts[at], 1)), lines);
         }
     }
 
     private void listTargetsNeighbours() {
         for (int at = 0, count = amends; at < count; at++) {
-            long record = orders.view(items[amending[at]].order);
+            long record = orders.peek(items[amending[at]].order);
             lines.add(leaves.view(Leaves.leafAt(Orders.placeAt(record))));
             owners.listNeighbours(record, lines);
         }

@@ -270,7 +270,7 @@ final class Matcher {
         long record = orders.edit(order);
         index.add(item.bucket, order, record);
         owners.add(item.pile, order, record);
-        Orders.setPlaceAt(record, queues.add(item.side, item.key, order, -item.node));
+        orders.setPlaceAt(record, queues.add(item.side, item.key, order, -item.node));
         show(BookChange.Kind.ADDED, order, item.quantity);
     }
 

@@ -37,7 +37,7 @@ final class OrderIndex extends Heads {
     void findTarget(Item item) {
         int previous = item.previous;
         int head = first(item.targetBucket);
-        int linked = head ^ ((head ^ orders.nextInBucket(previous)) & (-previous >> 31));
+        int linked = head ^ ((head ^ Orders.nextInBucketAt(orders.peek(previous))) & (-previous >> 31));
         if (linked != item.order || !orders.isOpenAs(linked, item.account, item.target)) {
             search(item);
         }
@@ -55,7 +55,7 @@ final class OrderIndex extends Heads {
     }
 
     void add(int bucket, int order, long record) {
-        Orders.setNextInBucketAt(record, first(bucket));
+        orders.setNextInBucketAt(record, first(bucket));
         setFirst(bucket, order);
     }
 
@@ -74,7 +74,7 @@ final class OrderIndex extends Heads {
     void remove(int bucket, int previous, long record) {
         int next = Orders.nextInBucketAt(record);
         setFirst(bucket, next ^ ((next ^ first(bucket)) & (-previous >> 31)));
-        Orders.setNextInBucketAt(orders.edit(previous), next);
+        orders.setNextInBucketAt(orders.edit(previous), next);
     }
 
     /** Keeps five buckets for every four orders, and more in a large book, where each step along a chain is a miss. */

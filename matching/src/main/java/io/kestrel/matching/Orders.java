@@ -1,19 +1,18 @@
 package io.kestrel.matching;
 
+import static io.kestrel.state.Fields.evenIfFree;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
-import io.kestrel.state.Slab;
+import io.kestrel.state.RecordSlab;
 
 /**
  * The records of resting orders, two to a cache line. An order's price is kept by its leaf. A {@code record} is an address
  * from {@link #edit}, valid until the next order is created.
  */
-final class Orders extends Slab {
+final class Orders extends RecordSlab {
     /** No order. It is closed and in no book. Its links take the stores that would otherwise need a jump to avoid. */
     static final int NONE = Pool.NONE;
 
@@ -46,6 +45,11 @@ final class Orders extends Slab {
 
     long view(int order) {
         return base() + (long) order * RECORD_BYTES;
+    }
+
+    /** For a hint, which may have been freed. A free order has no place, and no next in its bucket. */
+    long peek(int order) {
+        return evenIfFree(view(order));
     }
 
     long edit(int order) {
@@ -140,12 +144,12 @@ final class Orders extends Slab {
         return getInt(record, PLACE);
     }
 
-    static void setPlaceAt(long record, int place) {
+    void setPlaceAt(long record, int place) {
         putInt(record, PLACE, place);
     }
 
     boolean isOpen(int order) {
-        return place(order) != 0;
+        return placeAt(peek(order)) != 0;
     }
 
     boolean isOpenAs(int order, int account, long request) {
@@ -164,7 +168,7 @@ final class Orders extends Slab {
         return getInt(record, NEXT_IN_BUCKET);
     }
 
-    static void setNextInBucketAt(long record, int next) {
+    void setNextInBucketAt(long record, int next) {
         putInt(record, NEXT_IN_BUCKET, next);
     }
 
@@ -185,11 +189,11 @@ final class Orders extends Slab {
         return getInt(record, NEWER);
     }
 
-    static void setOlderAt(long record, int older) {
+    void setOlderAt(long record, int older) {
         putInt(record, OLDER, older);
     }
 
-    static void setNewerAt(long record, int newer) {
+    void setNewerAt(long record, int newer) {
         putInt(record, NEWER, newer);
     }
 
@@ -197,7 +201,7 @@ final class Orders extends Slab {
         return getInt(record, SIDE) < 0;
     }
 
-    static void setInRingAt(long record) {
+    void setInRingAt(long record) {
         putInt(record, SIDE, getInt(record, SIDE) | Integer.MIN_VALUE);
     }
 }

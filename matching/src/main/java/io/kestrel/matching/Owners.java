@@ -65,18 +65,18 @@ final class Owners extends Heads {
     void add(int pile, int order, long record) {
         int top = first(pile);
         setFirst(pile, order);
-        Orders.setOlderAt(record, top);
-        Orders.setNewerAt(record, ~pile);
-        Orders.setNewerAt(orders.edit(top), order);
+        orders.setOlderAt(record, top);
+        orders.setNewerAt(record, ~pile);
+        orders.setNewerAt(orders.edit(top), order);
     }
 
     void remove(int order, long record) {
         int older = Orders.olderAt(record);
         int newer = Orders.newerAt(record);
-        Orders.setNewerAt(orders.edit(older), newer);
+        orders.setNewerAt(orders.edit(older), newer);
         int onTop = newer >> 31;
         setFirst(~newer & onTop, older);
-        Orders.setOlderAt(orders.edit(newer & ~onTop), older);
+        orders.setOlderAt(orders.edit(newer & ~onTop), older);
         if (Orders.isInRingAt(record)) {
             leaveRing(order, newer);
         }
@@ -139,7 +139,7 @@ final class Owners extends Heads {
     /** Returns what was above the order in its pile. */
     private int addToRing(int order) {
         int above = orders.newer(order);
-        Orders.setInRingAt(orders.edit(order));
+        orders.setInRingAt(orders.edit(order));
         int hash = hash(orders.account(order), orders.book(order));
         int oldest = rings.firstRecord(hash);
         if (oldest == Orders.NONE) {
@@ -153,7 +153,7 @@ final class Owners extends Heads {
     }
 
     private void link(int older, int newer) {
-        Orders.setNewerAt(orders.edit(older), newer);
-        Orders.setOlderAt(orders.edit(newer), older);
+        orders.setNewerAt(orders.edit(older), newer);
+        orders.setOlderAt(orders.edit(newer), older);
     }
 }

@@ -116,10 +116,10 @@ final class Queues {
     /** Removes without merging, which is enough for a side's first order. Returns how many its leaf still holds. */
     int takeOut(long record) {
         int place = Orders.placeAt(record);
-        Orders.setPlaceAt(record, 0);
+        orders.setPlaceAt(record, 0);
         int left = leaves.remove(place);
         if (left >= Leaves.WAS_SUMMED) {
-            depth.forget(Leaves.leafAt(place));
+            depth.dropTotal(Leaves.leafAt(place));
             left -= Leaves.WAS_SUMMED;
         }
         if (left == 0) {
@@ -135,15 +135,15 @@ final class Queues {
         }
         lines.fetch();
         for (int at = 0; at < thinCount; at++) {
-            long parent = branches.view(leaves.parent(thin[at]));
+            long parent = branches.view(leaves.lastParent(thin[at]));
             lines.add(parent, parent + Prefetcher.LINE_BYTES, parent + 2 * Prefetcher.LINE_BYTES);
         }
         lines.fetch();
         int pairs = 0;
         for (int at = 0; at < thinCount; at++) {
             int leaf = thin[at];
-            int parent = leaves.parent(leaf);
-            if (parent != Branches.NONE && leaves.count(leaf) > 0) {
+            int parent = leaves.lastParent(leaf);
+            if (parent != Branches.NONE && leaves.isInUse(leaf)) {
                 int index = branches.indexOf(parent, -leaf);
                 long left = leaves.view(-branches.child(parent, Math.max(0, index - 1)));
                 long right = leaves.view(-branches.child(parent, Math.min(branches.count(parent) - 1, index + 1)));
@@ -156,7 +156,7 @@ final class Queues {
         thinCount = 0;
         for (int at = 0; at < pairs; at++) {
             // One that has been dropped since is empty. One that has been used again is as good as any.
-            if (leaves.count(thin[at]) > 0) {
+            if (leaves.isInUse(thin[at])) {
                 mergeWithNeighbour(thin[at]);
             }
         }

@@ -194,15 +194,20 @@ final class Accounts {
     }
 
     /** Takes an address from {@link #edit}. */
-    static long nextReport(long account) {
+    long nextReport(long account) {
         long number = Fields.getLong(account, LAST_REPORT) + 1;
-        Fields.putLong(account, LAST_REPORT, number);
+        hot.putLong(account, LAST_REPORT, number);
         return number;
     }
 
     /** Takes an address from {@link #edit}. */
-    static void countOrders(long account, int change) {
-        Fields.putInt(account, OPEN_ORDERS, Fields.getInt(account, OPEN_ORDERS) + change);
+    void countOrders(long account, int change) {
+        hot.putInt(account, OPEN_ORDERS, Fields.getInt(account, OPEN_ORDERS) + change);
+    }
+
+    /** Takes an address from {@link #edit}. */
+    void setLastRequest(long account, long number) {
+        hot.putLong(account, LAST_REQUEST, number);
     }
 
     /** Where {@link #slot} will look. */
@@ -215,7 +220,7 @@ final class Accounts {
     }
 
     void setInt(int slot, int field, int value) {
-        Fields.putInt(hot.edit(slot), field, value);
+        hot.putInt(hot.edit(slot), field, value);
     }
 
     /** An account's address for reading with {@link Fields}, valid until another account is opened. */

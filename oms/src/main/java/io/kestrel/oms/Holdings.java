@@ -1,7 +1,6 @@
 package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
@@ -136,8 +135,8 @@ final class Holdings {
         long record = pool.edit(holding);
         long available = getLong(record, AVAILABLE) + returned;
         long frozen = getLong(record, FROZEN) - amount;
-        putLong(record, AVAILABLE, available);
-        putLong(record, FROZEN, frozen);
+        pool.putLong(record, AVAILABLE, available);
+        pool.putLong(record, FROZEN, frozen);
         pool.addToDigest((available + holding) * 31 + frozen);
     }
 

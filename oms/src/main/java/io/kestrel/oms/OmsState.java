@@ -21,7 +21,7 @@ final class OmsState {
     final Accounts accounts = new Accounts(memory);
     final Holdings holdings = new Holdings(memory, accounts);
     final OrderPages pages = new OrderPages(memory, accounts);
-    final OpenOrders orders = new OpenOrders(memory, pages);
+    final OpenOrders orders = new OpenOrders(memory, accounts, pages);
     final Amends amends = new Amends(memory.since(LAYOUT_OF_RULES_2), accounts, orders);
     final Capacities capacities =
             new Capacities(memory.since(LAYOUT_OF_RULES_2), table -> new Occupancy(this).taken(table));

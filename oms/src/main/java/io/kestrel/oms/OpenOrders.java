@@ -2,8 +2,6 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -45,11 +43,13 @@ final class OpenOrders {
 
     private final Pool pool;
     private final Pool totals;
+    private final Accounts accounts;
     private final OrderPages pages;
 
-    OpenOrders(Memory memory, OrderPages pages) {
+    OpenOrders(Memory memory, Accounts accounts, OrderPages pages) {
         pool = new Pool(memory, WORDS);
         totals = new Pool(memory, 2);
+        this.accounts = accounts;
         this.pages = pages;
     }
 
@@ -59,13 +59,13 @@ final class OpenOrders {
         int page = pages.add(slot, getInt(account, Accounts.NEWEST_PAGE), request.number, order);
         long record = pool.edit(order);
         int place = OrderPages.placeOf(request.number);
-        putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | request.buys());
-        putInt(record, PAGE, page);
-        putInt(record, HOLDING, holding);
-        putInt(record, TOTALS, Pool.NONE);
-        putLong(record, PRICE, request.price);
-        putLong(record, OPEN, request.quantity);
-        Accounts.countOrders(account, 1);
+        pool.putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | request.buys());
+        pool.putInt(record, PAGE, page);
+        pool.putInt(record, HOLDING, holding);
+        pool.putInt(record, TOTALS, Pool.NONE);
+        pool.putLong(record, PRICE, request.price);
+        pool.putLong(record, OPEN, request.quantity);
+        accounts.countOrders(account, 1);
     }
 
     /** The order, or {@link Pool#NONE}, whose fields read as zero. See {@link OrderPages#find}. */
@@ -87,10 +87,10 @@ final class OpenOrders {
     void take(long account, int order, long lots) {
         long record = pool.edit(order);
         long open = open(record) - lots;
-        putLong(record, OPEN, open);
+        pool.putLong(record, OPEN, open);
         if (open == 0) {
             pages.remove(getInt(record, PAGE), place(record));
-            Accounts.countOrders(account, -1);
+            accounts.countOrders(account, -1);
             if (getInt(record, TOTALS) != Pool.NONE) {
                 totals.free(getInt(record, TOTALS));
             }
@@ -105,11 +105,11 @@ final class OpenOrders {
         long before = improvement(record);
         long sum = before + improvement;
         if (getInt(record, TOTALS) == Pool.NONE) {
-            putInt(record, TOTALS, totals.allocateUncleared());
+            pool.putInt(record, TOTALS, totals.allocateUncleared());
         }
         long sums = totals.edit(getInt(record, TOTALS));
-        putLong(sums, FILLED, filled);
-        putLong(sums, IMPROVEMENT, sum < before ? Long.MAX_VALUE : sum);
+        totals.putLong(sums, FILLED, filled);
+        totals.putLong(sums, IMPROVEMENT, sum < before ? Long.MAX_VALUE : sum);
     }
 
     /** Gives an order that has {@link #openTotals} its amended terms. Its average price stays as it was. */
@@ -117,10 +117,11 @@ final class OpenOrders {
         long record = pool.edit(order);
         if (filled(record) != 0 && improvement(record) != Long.MAX_VALUE) {
             long better = buys(record) ? price - price(record) : price(record) - price;
-            putLong(totals.edit(totalsOf(record)), IMPROVEMENT, plus(improvement(record), better, filled(record)));
+            totals.putLong(
+                    totals.edit(totalsOf(record)), IMPROVEMENT, plus(improvement(record), better, filled(record)));
         }
-        putLong(record, PRICE, price);
-        putLong(record, OPEN, open);
+        pool.putLong(record, PRICE, price);
+        pool.putLong(record, OPEN, open);
     }
 
     private static long plus(long improvement, long ticks, long lots) {
@@ -134,10 +135,10 @@ final class OpenOrders {
     /** The row of an order's totals, which it is given if it has none. It keeps the row until it closes. */
     int openTotals(int order) {
         if (totalsOf(view(order)) == Pool.NONE) {
-            putInt(pool.edit(order), TOTALS, totals.allocateUncleared());
+            pool.putInt(pool.edit(order), TOTALS, totals.allocateUncleared());
             long sums = totals.edit(totalsOf(view(order)));
-            putLong(sums, FILLED, 0);
-            putLong(sums, IMPROVEMENT, 0);
+            totals.putLong(sums, FILLED, 0);
+            totals.putLong(sums, IMPROVEMENT, 0);
         }
         return totalsOf(view(order));
     }
@@ -152,7 +153,7 @@ final class OpenOrders {
 
     void setFlag(int order, int flag) {
         long record = pool.edit(order);
-        putInt(record, BITS, getInt(record, BITS) | flag);
+        pool.putInt(record, BITS, getInt(record, BITS) | flag);
     }
 
     /** The open order that a request names on its instrument, or {@link Pool#NONE}. */
@@ -165,8 +166,8 @@ final class OpenOrders {
         return pool.view(order);
     }
 
-    static boolean isInUse(long record) {
-        return getInt(record, PAGE) != Pool.NONE;
+    boolean isInUse(int order) {
+        return getInt(pool.peek(order), PAGE) != Pool.NONE;
     }
 
     static int instrument(long record) {

@@ -2,8 +2,6 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putInt;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
@@ -49,7 +47,7 @@ final class OrderPages {
     void startRules2() {
         filesGaps.set(0, 1);
         for (int page = 1; page < pool.limit(); page++) {
-            int slot = getInt(pool.view(page), SLOT);
+            int slot = getInt(pool.peek(page), SLOT);
             if (slot != Pool.NONE) {
                 gaps.add(slot, gapKey(page, newer(page)), page);
             }
@@ -65,16 +63,16 @@ final class OrderPages {
     int add(int slot, int newest, long request, int order) {
         int page = covers(newest, slot, request) ? newest : append(slot, newest, request);
         long record = pool.edit(page);
-        putInt(record, ORDERS + placeOf(request), order);
-        putInt(record, COUNT, getInt(record, COUNT) + 1);
+        pool.putInt(record, ORDERS + placeOf(request), order);
+        pool.putInt(record, COUNT, getInt(record, COUNT) + 1);
         return page;
     }
 
     private int append(int slot, int newest, long request) {
         int page = pool.allocate();
         long record = pool.edit(page);
-        putLong(record, ORDINAL, ordinalOf(request));
-        putInt(record, SLOT, slot);
+        pool.putLong(record, ORDINAL, ordinalOf(request));
+        pool.putInt(record, SLOT, slot);
         link(slot, newest, page);
         accounts.setInt(slot, Accounts.NEWEST_PAGE, page);
         index.add(hash(slot, request), page);
@@ -88,8 +86,8 @@ final class OrderPages {
     void remove(int page, int place) {
         long record = pool.edit(page);
         int count = getInt(record, COUNT) - 1;
-        putInt(record, ORDERS + place, Pool.NONE);
-        putInt(record, COUNT, count);
+        pool.putInt(record, ORDERS + place, Pool.NONE);
+        pool.putInt(record, COUNT, count);
         // One branch for "empty and not the newest", because neither half can be predicted.
         if (((count - 1) & -getInt(record, NEWER)) < 0) {
             drop(page);
@@ -102,7 +100,7 @@ final class OrderPages {
         joinGaps(slot, getInt(record, OLDER), page, getInt(record, NEWER));
         link(slot, getInt(record, OLDER), getInt(record, NEWER));
         index.remove(HashIndex.hash(slot, getLong(record, ORDINAL)), page);
-        putInt(record, SLOT, Pool.NONE);
+        pool.putInt(record, SLOT, Pool.NONE);
         pool.free(page);
     }
 
@@ -189,7 +187,7 @@ final class OrderPages {
 
     /** Zero if the page covers the request. */
     long misfit(int page, int slot, long request) {
-        long record = pool.view(page);
+        long record = pool.peek(page);
         return (getLong(record, ORDINAL) ^ ordinalOf(request)) | (getInt(record, SLOT) ^ slot);
     }
 
@@ -197,9 +195,9 @@ final class OrderPages {
         if (older == Pool.NONE) {
             accounts.setInt(slot, Accounts.OLDEST_PAGE, newer);
         } else {
-            putInt(pool.edit(older), NEWER, newer);
+            pool.putInt(pool.edit(older), NEWER, newer);
         }
-        putInt(pool.edit(newer), OLDER, older);
+        pool.putInt(pool.edit(newer), OLDER, older);
     }
 
     static int hash(int slot, long request) {

@@ -129,7 +129,7 @@ final class Reporter {
     private void sendNumbered(Report report, long account, long request, long timeMs) {
         report.timeMs = timeMs;
         report.account = getInt(account, Accounts.ID);
-        report.number = Accounts.nextReport(account);
+        report.number = accounts.nextReport(account);
         report.request = request;
         send(report);
     }

@@ -2,7 +2,6 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
@@ -61,7 +60,7 @@ final class RequestDesk {
             onOtherNumber(account, request);
             return;
         }
-        putLong(account, Accounts.LAST_REQUEST, request.number);
+        accounts.setLastRequest(account, request.number);
         int group = venue.matchingGroup(request.instrument);
         Outcome outcome = screen(request, group);
         if (outcome == Outcome.ACCEPTED) {

@@ -2,7 +2,6 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
@@ -86,15 +85,15 @@ final class ResendWindows {
     void record(long account, Incoming request, long answer) {
         long entry = entries.edit(indexOf(account, request.number), 2);
         long hash = hash(request);
-        putLong(entry, 0, hash);
-        putLong(entry, 1, answer);
+        entries.putLong(entry, 0, hash);
+        entries.putLong(entry, 1, answer);
         entries.addToDigest(hash + request.number);
     }
 
     /** Replaces a foreseen answer, unless the window has moved past it. */
     void correct(long account, long number, long answer) {
         if (holds(account, number)) {
-            putLong(entries.edit(indexOf(account, number) + 1, 1), 0, answer);
+            entries.putLong(entries.edit(indexOf(account, number) + 1, 1), 0, answer);
         }
     }
 

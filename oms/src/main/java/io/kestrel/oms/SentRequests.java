@@ -1,7 +1,6 @@
 package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 import io.kestrel.protocol.Instrument;
 import io.kestrel.state.LongArray;
@@ -104,15 +103,15 @@ final class SentRequests {
         long queue = queues.edit(group);
         int entry = (int) getLong(queue, END);
         long record = entries.edit(entry, ENTRY_WORDS);
-        putLong(record, SLOT, slot);
-        putLong(record, NUMBER, number);
+        entries.putLong(record, SLOT, slot);
+        entries.putLong(record, NUMBER, number);
         int end = entry + ENTRY_WORDS;
         if ((end & LINK) == LINK) {
             int chunk = newChunk();
             entries.set(end, chunk);
             end = chunk;
         }
-        putLong(queue, END, end);
+        queues.putLong(queue, END, end);
         count(queue, LAST_SENT, 1);
         return getLong(queue, LAST_SENT);
     }
@@ -141,9 +140,9 @@ final class SentRequests {
         int first = (int) getLong(queue, FIRST_WAITING);
         long run = entries.edit(first, length * ENTRY_WORDS);
         for (int at = 0; at < length; at++) {
-            putLong(run, at * ENTRY_WORDS + SEQUENCE, firstSequence + at);
+            entries.putLong(run, at * ENTRY_WORDS + SEQUENCE, firstSequence + at);
         }
-        putLong(queue, FIRST_WAITING, after(first, length));
+        queues.putLong(queue, FIRST_WAITING, after(first, length));
         count(queue, LAST_ANSWERED, length);
         count(queue, ANSWERED, length);
         return run;
@@ -180,7 +179,7 @@ final class SentRequests {
 
     private void drop(long queue, int length) {
         int first = (int) getLong(queue, OLDEST);
-        putLong(queue, OLDEST, after(first, length));
+        queues.putLong(queue, OLDEST, after(first, length));
         count(queue, ANSWERED, -length);
         if (length == leftInChunk(first)) {
             int chunk = first & -CHUNK_WORDS;
@@ -189,8 +188,8 @@ final class SentRequests {
         }
     }
 
-    private static void count(long queue, int field, int change) {
-        putLong(queue, field, getLong(queue, field) + change);
+    private void count(long queue, int field, int change) {
+        queues.putLong(queue, field, getLong(queue, field) + change);
     }
 
     private int newChunk() {

@@ -69,7 +69,7 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
             Sums sums = sums(byAsset, state.holdings.asset(row));
             sums.available += state.holdings.available(row);
             sums.frozen += state.holdings.frozen(row);
-        } else if (section == ORDERS && OpenOrders.isInUse(orders.view(row))) {
+        } else if (section == ORDERS && orders.isInUse(row)) {
             long order = orders.view(row);
             sums(byAsset, state.holdings.asset(OpenOrders.holding(order))).needed += collateral.heldBy(order);
         }

@@ -1,6 +1,7 @@
 package io.kestrel.state;
 
 import java.nio.ByteBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -32,14 +33,14 @@ final class Backlog extends Region {
         }
     }
 
-    /** The address of the next words. */
+    /** A plain pointer to the next words. */
     long append(int words) {
         if (writeAt + words > writeLimit) {
             startBlock();
         }
         long at = address + (long) writeAt * Long.BYTES;
         writeAt += words;
-        Fields.putLong(address, writing, writeAt - writing);
+        UnsafeApi.putLong(address + (long) writing * Long.BYTES, writeAt - writing);
         return at;
     }
 

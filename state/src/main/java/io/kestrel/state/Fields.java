@@ -3,28 +3,27 @@ package io.kestrel.state;
 import org.agrona.UnsafeApi;
 
 /**
- * Unchecked access to the record at an address from {@link Pool#view} or {@link Pool#edit}, as longs or as twice as many
- * ints. The compiler reloads every field of every object after each access outside the heap, so hot code works from an
- * address in a local variable.
+ * Reads the record at an address from {@link Pool#view} or {@link Pool#edit}, as longs or as twice as many ints. Writes go
+ * through the record's array, which adds them to the digest. Only the {@linkplain Memory#checkEveryAccess checked mode}
+ * checks an address.
  */
 public final class Fields {
     private Fields() {}
 
     public static long getLong(long record, long field) {
-        return UnsafeApi.getLong(record + field * Long.BYTES);
+        return UnsafeApi.getLong(pointer(record, field * Long.BYTES, Long.BYTES));
     }
 
     public static int getInt(long record, long intField) {
-        return UnsafeApi.getInt(record + intField * Integer.BYTES);
+        return UnsafeApi.getInt(pointer(record, intField * Integer.BYTES, Integer.BYTES));
     }
 
-    /** Only at an address from {@link Pool#edit}, or a snapshot would miss the old value. */
-    public static void putLong(long record, long field, long value) {
-        UnsafeApi.putLong(record + field * Long.BYTES, value);
+    /** The address for reading a record that may have been freed, as a hint's may. */
+    public static long evenIfFree(long record) {
+        return Checks.ON ? Checks.forPeeking(record) : record;
     }
 
-    /** Only at an address from {@link Pool#edit}. */
-    public static void putInt(long record, long intField, int value) {
-        UnsafeApi.putInt(record + intField * Integer.BYTES, value);
+    private static long pointer(long record, long offset, int size) {
+        return Checks.ON ? Checks.pointerToRead(record, offset, size) : record + offset;
     }
 }

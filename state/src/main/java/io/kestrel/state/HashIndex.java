@@ -1,7 +1,6 @@
 package io.kestrel.state;
 
 import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
 
 /**
  * Finds records by the hash of their key; the caller keeps and compares the keys. It is extendible hashing: a directory
@@ -126,7 +125,7 @@ public final class HashIndex {
             countPassed(bucket, -1);
         }
         long bucket = buckets.editAt(slot & -BUCKET_WORDS, 1);
-        putLong(bucket, 0, getLong(bucket, 0) & ~(0xFFL << (8 * slot)));
+        buckets.putLong(bucket, 0, getLong(bucket, 0) & ~(0xFFL << (8 * slot)));
         count(home, -1);
     }
 
@@ -167,14 +166,14 @@ public final class HashIndex {
         long control = buckets.get(bucket);
         int free = lowest(~control & TAG_TOPS);
         long address = buckets.editAt(bucket, BUCKET_WORDS);
-        putLong(address, 0, control | tag(hashOf(entry)) << (8 * free));
-        putLong(address, free, entry);
+        buckets.putLong(address, 0, control | tag(hashOf(entry)) << (8 * free));
+        buckets.putLong(address, free, entry);
         count(home, 1);
     }
 
     private void count(int home, int change) {
         long address = segments.editAt(home >>> SEGMENT_BITS, 1);
-        putLong(address, 0, getLong(address, 0) + change);
+        segments.putLong(address, 0, getLong(address, 0) + change);
     }
 
     private void countPassed(int bucket, int change) {
@@ -216,7 +215,7 @@ public final class HashIndex {
                 moving[count] = getLong(start, bucket + slot);
                 count += (int) (control >>> (8 * slot + 7)) & 1;
             }
-            putLong(start, bucket, 0);
+            buckets.putLong(start, bucket, 0);
         }
         return count;
     }

@@ -1,6 +1,6 @@
 package io.kestrel.state;
 
-/** A growable array of ints, for the heads of lists. The digest does not see its writes. */
+/** A growable array of ints, for the heads of lists. */
 public final class IntArray extends Region {
     public IntArray(Memory memory, int length) {
         memory.add(this, (length + 1) / 2);
@@ -21,7 +21,7 @@ public final class IntArray extends Region {
     }
 
     public void set(int index, int value) {
-        Fields.putInt(editAt(index >> 1, 1), index & 1, value);
+        putInt(editAt(index >> 1, 1), index & 1, value);
     }
 
     /** Makes the array at least this long. New ints are zero. */

@@ -34,9 +34,17 @@ final class Layouts {
         if (layout > newest) {
             throw new IllegalArgumentException("layout " + layout + " is beyond the newest, " + newest);
         }
+        if (current < Memory.FULL_DIGEST_LAYOUT && layout >= Memory.FULL_DIGEST_LAYOUT) {
+            // Replicas have counted writes since their last restores, which differ.
+            all.forEach(added -> added.array.fullDigest = added.array.chosenDigest);
+        }
         current = Math.max(current, layout);
         inUse.clear();
         all.stream().filter(added -> added.since <= current).forEach(added -> inUse.add(added.array));
+    }
+
+    long digestOf(Region array) {
+        return current < Memory.FULL_DIGEST_LAYOUT ? array.chosenDigest : array.fullDigest;
     }
 
     int current() {

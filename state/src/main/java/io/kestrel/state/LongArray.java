@@ -28,7 +28,7 @@ public final class LongArray extends Region {
         return value;
     }
 
-    /** The address of some words for writing with {@link Fields}, as from {@link Pool#edit}. */
+    /** The address of some words for {@link #putLong}, as from {@link Pool#edit}. */
     public long edit(int index, int count) {
         addressOf(index + count - 1);
         return editAt(index, count);

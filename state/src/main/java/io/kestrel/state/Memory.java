@@ -13,6 +13,9 @@ import java.io.InputStream;
  * those of the older release, so old and new nodes can share a group.
  */
 public final class Memory {
+    /** From this layout on, the digest takes in every write. Before it, only what is set or added to it by name. */
+    static final int FULL_DIGEST_LAYOUT = 8;
+
     private final Layouts layouts;
     private final int since;
 
@@ -33,6 +36,19 @@ public final class Memory {
      */
     public static void mapSparingly(boolean sparing) {
         Region.sparing = sparing;
+    }
+
+    /**
+     * Turns on the checked mode, as Java's assertions do for the tests. It throws at an access out of bounds, at a use of a
+     * freed record or a stale address, and at a write through an address that is not from {@code edit}. Call it before any
+     * state is made.
+     */
+    public static void checkEveryAccess() {
+        Checks.class.getClassLoader().setClassAssertionStatus(Checks.class.getName(), true);
+        if (!Checks.ON) {
+            throw new IllegalStateException(
+                    "it is too late to check every access: this process has already made state");
+        }
     }
 
     /** The same memory, for making the arrays that a layout adds. They must stay unchanged until it has started. */
@@ -59,11 +75,11 @@ public final class Memory {
         layouts.add(array, since);
     }
 
-    /** A checksum of every value that has been set so far, in order. It survives a restore. */
+    /** A checksum of the writes so far, so their number and values must depend on the log alone. It survives a restore. */
     public long digest() {
         long digest = 0;
         for (Region array : layouts.arrays()) {
-            digest = HashIndex.mix(digest + array.digest + array.header);
+            digest = HashIndex.mix(digest + layouts.digestOf(array) + array.header);
         }
         return digest;
     }
@@ -75,7 +91,7 @@ public final class Memory {
 
     /** The state as it is now, however it changes while the image is read. One image at a time. */
     public Image image() {
-        return new MemoryImage(layouts.current(), layouts.arrays(), layouts.backlog);
+        return new MemoryImage(layouts);
     }
 
     /** Loads an image into a machine that has applied nothing. Reads no further than the image's end. */

@@ -30,16 +30,17 @@ final class MemoryImage implements Image {
     private final Backlog backlog;
     private final ArrayDeque<Shadow> unswept = new ArrayDeque<>();
 
-    MemoryImage(int layoutVersion, List<Region> arrays, Backlog backlog) {
-        this.backlog = backlog;
+    MemoryImage(Layouts layouts) {
+        List<Region> arrays = layouts.arrays();
+        backlog = layouts.backlog;
         head = ByteBuffer.allocate(3 * Integer.BYTES + arrays.size() * ARRAY_HEAD_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN);
-        head.putInt(FORMAT_VERSION).putInt(layoutVersion).putInt(arrays.size());
+        head.putInt(FORMAT_VERSION).putInt(layouts.current()).putInt(arrays.size());
         if (!backlog.isEmpty() || arrays.stream().anyMatch(array -> array.uncopiedWords != 0)) {
             throw new IllegalStateException("the previous image has not been read to its end");
         }
         for (Region array : arrays) {
-            head.putInt(array.words()).putLong(array.digest).putLong(array.header);
+            head.putInt(array.words()).putLong(layouts.digestOf(array)).putLong(array.header);
             Shadow shadow = requireNonNull(array.shadow);
             shadow.start(unswept.size());
             unswept.add(shadow);
@@ -87,7 +88,8 @@ final class MemoryImage implements Image {
             int length = buffer.getInt();
             array.growUnzeroed(length);
             expect("array length", length, array.words());
-            array.digest = buffer.getLong();
+            array.chosenDigest = buffer.getLong();
+            array.fullDigest = array.chosenDigest;
             array.header = buffer.getLong();
             missingWords += length;
         }
@@ -106,6 +108,9 @@ final class MemoryImage implements Image {
             read(in, buffer, count * Long.BYTES);
             arrays.get(number).copyFrom(first, count, words);
             missingWords -= count;
+        }
+        if (Checks.ON) {
+            arrays.forEach(array -> array.checks().onRestored((int) array.header));
         }
     }
 

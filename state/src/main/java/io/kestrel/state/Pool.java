@@ -1,5 +1,7 @@
 package io.kestrel.state;
 
+import java.util.Objects;
+
 /** Records of a fixed number of longs, known by references from 1. A freed record is the next to be used. */
 public final class Pool extends Region {
     /** No record. Its fields read as zero. */
@@ -13,6 +15,9 @@ public final class Pool extends Region {
     public Pool(Memory memory, int recordWords) {
         this.recordWords = recordWords;
         memory.add(this, recordWords);
+        if (Checks.ON) {
+            checks().holdRecords(recordWords * Long.BYTES, true);
+        }
     }
 
     /** A record whose fields are all zero. */
@@ -20,7 +25,7 @@ public final class Pool extends Region {
         int record = allocateUncleared();
         long address = edit(record);
         for (int field = 0; field < recordWords; field++) {
-            Fields.putLong(address, field, 0);
+            putLong(address, field, 0);
         }
         return record;
     }
@@ -28,6 +33,9 @@ public final class Pool extends Region {
     /** For a caller that writes every field. */
     public int allocateUncleared() {
         int record = (int) header;
+        if (Checks.ON) {
+            checks().onAllocated(record);
+        }
         header = (header & -ONE_RECORD) + ONE_RECORD + get(record, 0);
         if (record == NONE) {
             record = limit();
@@ -40,14 +48,21 @@ public final class Pool extends Region {
     public void free(int record) {
         set(record, 0, header & (ONE_RECORD - 1));
         header = (header & -ONE_RECORD) - ONE_RECORD + record;
+        if (Checks.ON) {
+            checks().onFreed(record);
+        }
     }
 
     public long get(int record, int field) {
-        return read(record * recordWords + field);
+        return read(indexOf(record, field));
     }
 
     public void set(int record, int field, long value) {
-        write(record * recordWords + field, value);
+        write(indexOf(record, field), value);
+    }
+
+    private int indexOf(int record, int field) {
+        return record * recordWords + (Checks.ON ? Objects.checkIndex(field, recordWords) : field);
     }
 
     /** Returns the new value. */
@@ -62,10 +77,12 @@ public final class Pool extends Region {
         return addressOf(record * recordWords);
     }
 
-    /**
-     * The same for writing too, and not beyond the current entry of the log. The digest does not see such writes, so use
-     * them for links and indexes, and {@link #set} for what those lead to.
-     */
+    /** The same for a record that may have been freed. Its first field then means nothing. */
+    public long peek(int record) {
+        return Fields.evenIfFree(view(record));
+    }
+
+    /** The same for {@link #putLong} and {@link #putInt} too, and not beyond the current entry of the log. */
     public long edit(int record) {
         return editAt(record * recordWords, recordWords);
     }

@@ -18,7 +18,7 @@ public final class Prefetcher {
         addresses = new long[capacity];
     }
 
-    /** The address must stay valid until {@link #fetch}. */
+    /** The address must stay valid until {@link #fetch}. Its record may be free. */
     public void add(long address) {
         addresses[size++] = address;
     }
@@ -42,6 +42,9 @@ public final class Prefetcher {
         // The compiler neither keeps fields in registers nor unrolls a loop across reads outside the heap.
         long[] listed = addresses;
         int count = size;
+        for (int at = 0; Checks.ON && at < count; at++) {
+            listed[at] = Fields.evenIfFree(listed[at]);
+        }
         int read = 0;
         int at = 0;
         for (; at < count - 3; at += 4) {

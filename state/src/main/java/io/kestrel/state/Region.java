@@ -38,7 +38,11 @@ abstract class Region {
     private int zeroedWords;
     private int capacity;
 
-    long digest;
+    /** Of the values that were {@linkplain #addToDigest added} to it, in order. It is the digest in the first layouts. */
+    long chosenDigest;
+
+    /** Of every write and its place. It is a sum, so that no write waits for the one before. */
+    long fullDigest;
 
     /** One word of state that changes too often to be kept among the others. An image takes it at its start. */
     long header;
@@ -50,16 +54,31 @@ abstract class Region {
     @Nullable
     Shadow shadow;
 
+    /** Null unless the checked mode is on. */
+    private final @Nullable Checks checks = Checks.ON ? new Checks(getClass().getSimpleName()) : null;
+
     Region() {
         CLEANER.register(this, allocation);
+        if (Checks.ON) {
+            CLEANER.register(this, checks());
+        }
+    }
+
+    final Checks checks() {
+        return requireNonNull(checks);
     }
 
     final int words() {
         return words;
     }
 
+    /** The address of the first word, for reading. */
+    final long start() {
+        return Checks.ON ? checks().base() : address;
+    }
+
     final long addressOf(int index) {
-        return address + bytes(Objects.checkIndex(index, words));
+        return start() + bytes(Objects.checkIndex(index, words));
     }
 
     /** The address of words that are about to change. */
@@ -68,21 +87,44 @@ abstract class Region {
         if (index < uncopiedWords) {
             requireNonNull(shadow).beforeWrite(index, count);
         }
-        return at;
+        return Checks.ON ? Checks.forEditing(at, bytes(count)) : at;
     }
 
     final long read(int index) {
-        return UnsafeApi.getLong(addressOf(index));
+        return Fields.getLong(addressOf(index), 0);
     }
 
     final void write(int index, long value) {
         addToDigest(value + index);
-        UnsafeApi.putLong(editAt(index, 1), value);
+        putLong(editAt(index, 1), 0, value);
     }
 
-    /** For a value that matters and is stored through an address. */
+    /** Only at an address from this array's {@code edit}, or a snapshot would miss the old value. */
+    public final void putLong(long record, long field, long value) {
+        long at = pointerToWrite(record, field * Long.BYTES, Long.BYTES);
+        noteWrite(at, value);
+        UnsafeApi.putLong(at, value);
+    }
+
+    /** Only at an address from this array's {@code edit}. */
+    public final void putInt(long record, long intField, int value) {
+        long at = pointerToWrite(record, intField * Integer.BYTES, Integer.BYTES);
+        noteWrite(at, value);
+        UnsafeApi.putInt(at, value);
+    }
+
+    final long pointerToWrite(long record, long offset, int size) {
+        return Checks.ON ? checks().pointerToWrite(record, offset, size) : record + offset;
+    }
+
+    /** The weight is odd, so any one wrong value shows. The added constant makes a write of zero count too. */
+    private void noteWrite(long at, long value) {
+        fullDigest += (value + 0x4F1BBCDD) * (at - address + 1);
+    }
+
+    /** For the digest of the layouts before {@link Memory#FULL_DIGEST_LAYOUT}, which must stay as it was released. */
     public final void addToDigest(long value) {
-        digest = Long.rotateLeft(digest, 7) + value * 0x9E3779B97F4A7C15L;
+        chosenDigest = Long.rotateLeft(chosenDigest, 7) + value * 0x9E3779B97F4A7C15L;
     }
 
     final void growTo(int minWords) {
@@ -96,15 +138,26 @@ abstract class Region {
             zeroedWords = end;
             noteSize();
         }
-        words = Math.max(words, minWords);
+        lengthen(minWords);
     }
 
     /** For a caller that then writes every word. */
     final void growUnzeroed(int minWords) {
         reserve(minWords);
         zeroedWords = Math.max(zeroedWords, minWords);
-        words = Math.max(words, minWords);
+        lengthen(minWords);
         noteSize();
+    }
+
+    private void lengthen(int minWords) {
+        words = Math.max(words, minWords);
+        noteResized();
+    }
+
+    private void noteResized() {
+        if (Checks.ON) {
+            checks().onResized(address, bytes(words));
+        }
     }
 
     private void noteSize() {
@@ -126,6 +179,7 @@ abstract class Region {
         words = 0;
         zeroedWords = 0;
         capacity = 0;
+        noteResized();
     }
 
     final long mappedBytes() {
@@ -164,6 +218,7 @@ abstract class Region {
         if (address != allocation.start() + padding) {
             UnsafeApi.copyMemory(allocation.start() + padding, address, touchedBytes());
         }
+        noteResized();
     }
 
     private static long mappingFor(long neededBytes) {

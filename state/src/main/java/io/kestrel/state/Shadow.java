@@ -1,9 +1,7 @@
 package io.kestrel.state;
 
-import static io.kestrel.state.Fields.getLong;
-import static io.kestrel.state.Fields.putLong;
-
 import java.nio.ByteBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -37,6 +35,9 @@ final class Shadow {
         number = place;
         saved = new long[array.words() / LINE_WORDS / Long.SIZE + 1];
         array.uncopiedWords = array.words();
+        if (Checks.ON) {
+            array.checks().endEpoch();
+        }
     }
 
     void onLarge() {
@@ -60,11 +61,11 @@ final class Shadow {
         saved[line / Long.SIZE] |= 1L << line;
         int first = line * LINE_WORDS;
         int count = Math.min(LINE_WORDS, array.uncopiedWords - first);
-        long from = array.addressOf(first);
+        long from = array.address + (long) first * Long.BYTES;
         long to = backlog.append(1 + count);
-        putLong(to, 0, runHead(first, count));
-        for (int word = 0; word < count; word++) {
-            putLong(to, 1 + word, getLong(from, word));
+        UnsafeApi.putLong(to, runHead(first, count));
+        for (long at = 0; at < (long) count * Long.BYTES; at += Long.BYTES) {
+            UnsafeApi.putLong(to + Long.BYTES + at, UnsafeApi.getLong(from + at));
         }
     }
 

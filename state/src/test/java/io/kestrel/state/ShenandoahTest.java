@@ -34,7 +34,7 @@ class ShenandoahTest {
 
         private long take(long address) {
             long old = Fields.getLong(address, 0);
-            Fields.putLong(address, 0, 0);
+            array.putLong(address, 0, 0);
             return old + other[0];
         }
 
