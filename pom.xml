@@ -20,6 +20,7 @@
     <module>node</module>
     <module>client</module>
     <module>gateway</module>
+    <module>warmup</module>
     <module>websocket</module>
     <module>fix</module>
     <module>ledger</module>

@@ -86,6 +86,7 @@ final class BenchCommand implements Callable<Integer> {
                     faults(config));
             figures = benchmark.figures(benchmark
                     .prepare(scratch, System.out::println)
+                    .awaitWarmNodes()
                     .threads(threads)
                     .saveIn(recordFolder)
                     .run());

@@ -18,8 +18,9 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, and its probes. */
-record NodeStart(Cluster cluster, NodeConfig node, EventLoop loop, Key key, FileWatch watch, Probes probes) {
+/** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, its probes and its warm-up. */
+record NodeStart(
+        Cluster cluster, NodeConfig node, EventLoop loop, Key key, FileWatch watch, Probes probes, Warming warming) {
     static NodeStart of(Cluster cluster, NodeConfig node) throws IOException {
         Tls tls = cluster.secrets().nodeTls(node);
         EventLoop loop = EventLoop.server(node.name(), cluster.secrets().keys(), tls);
@@ -34,7 +35,14 @@ record NodeStart(Cluster cluster, NodeConfig node, EventLoop loop, Key key, File
                         readings -> readings.add(
                                 Metric.ALARM, "certificate_dates", !tls.doubt().isEmpty()));
         Key key = cluster.key(new Identity(Scope.NODE, node.name(), 1));
-        return new NodeStart(cluster, node, loop, key, new FileWatch(cluster, loop::log), probes);
+        return new NodeStart(
+                cluster,
+                node,
+                loop,
+                key,
+                new FileWatch(cluster, loop::log),
+                probes,
+                new Warming(cluster, node, loop::log));
     }
 
     ClusterConfig config() {
@@ -60,6 +68,7 @@ record NodeStart(Cluster cluster, NodeConfig node, EventLoop loop, Key key, File
     void serve(Function<Identity, String> objection) throws IOException {
         watch.start();
         Optional<WebServer> http = Endpoints.open(cluster, node, probes, objection);
+        warming.start();
         loop.awaitEnd();
         http.ifPresent(WebServer::close);
     }

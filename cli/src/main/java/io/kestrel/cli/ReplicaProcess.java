@@ -2,15 +2,12 @@ package io.kestrel.cli;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.kafka.KafkaEndpoints;
-import io.kestrel.lab.Threads;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.node.Node;
-import io.kestrel.operations.Host;
 import io.kestrel.operations.StateMemory;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
-import io.kestrel.simulator.Rehearsal;
 import io.kestrel.stream.BusAccess;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +29,6 @@ final class ReplicaProcess {
             start.watch().onGrowth(start.loop(), node::onGrowth);
             start.probes().add(start.loop(), node::measure);
             Lingering.start(start, node);
-            rehearseFailover(start);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> retire(start.loop(), node), "retire"));
             start.serve(caller -> node.refuses(caller) ? Endpoints.REVOKED : "");
         }
@@ -65,17 +61,5 @@ final class ReplicaProcess {
         retired.thenRunAsync(loop::close)
                 .completeOnTimeout(null, RETIRE_SECONDS, TimeUnit.SECONDS)
                 .join();
-    }
-
-    /** It takes about a second of one core, which is not worth it where nodes share cores. */
-    private static void rehearseFailover(NodeStart start) {
-        EventLoop loop = start.loop();
-        if (Host.local().cores() >= start.config().nodesBeside(start.node())) {
-            long startNs = loop.nanoTime();
-            Threads.start("rehearsal", () -> {
-                Rehearsal.run();
-                loop.log("rehearsed a failover in " + (loop.nanoTime() - startNs) / 1_000_000 + " ms");
-            });
-        }
     }
 }

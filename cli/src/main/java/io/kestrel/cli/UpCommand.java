@@ -32,7 +32,9 @@ final class UpCommand implements Callable<Integer> {
             }
         }
         try (Cluster cluster = newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLayout()) : target.open()) {
-            ClusterStatus status = cluster.up();
+            cluster.up();
+            cluster.awaitWarm();
+            ClusterStatus status = cluster.status();
             StatusCommand.loadClasses(status);
             System.out.print(StatusTable.of(status));
         }

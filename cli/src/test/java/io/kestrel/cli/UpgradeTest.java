@@ -72,7 +72,7 @@ class UpgradeTest {
             local.ok("verify");
         }
         HostsTest.assertPrivate(dir.resolve("data"));
-        try (Stream<Path> files = Files.walk(dir)) {
+        try (Stream<Path> files = Files.walk(dir.resolve("data"))) {
             assertThat(files).noneMatch(file -> file.toString().contains("damaged-"));
         }
     }

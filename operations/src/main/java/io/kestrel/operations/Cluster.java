@@ -205,6 +205,15 @@ public final class Cluster implements AutoCloseable {
         return new Startup(this).run();
     }
 
+    /** Waits for the nodes on this machine that warm up in full, but little longer than they may take. */
+    public void awaitWarm() throws IOException {
+        List<NodeProcess> warming = new ArrayList<>(localProcesses());
+        warming.removeIf(process -> WarmUpPlan.of(config, process.node(), Host.local()) != WarmUpPlan.FULL);
+        Await.until(
+                WarmUpPlan.FULL.limit().plusSeconds(2),
+                () -> warming.stream().noneMatch(process -> Files.exists(process.warmUpFolder())));
+    }
+
     /** Stops every node on this machine and keeps the data. */
     public void down() throws IOException {
         NodeProcess.stop(NodeProcess.everStarted(file, config));

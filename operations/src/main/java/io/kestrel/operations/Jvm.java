@@ -2,6 +2,7 @@ package io.kestrel.operations;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.protocol.Streams;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,9 @@ public final class Jvm {
                 "-Xmx" + node.heapMib() + "m",
                 "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 16 : 128) + "m",
                 "-XX:+UseG1GC",
+                // The collection that ends a warm-up must not stop a node that is in its group.
+                "-XX:+ExplicitGCInvokesConcurrent",
+                "-XX:-ClassUnloadingWithConcurrentMark",
                 // Growing the heap touches its new pages inside a pause, so it grows only when full, and never shrinks.
                 "-XX:GCTimeRatio=1",
                 "-XX:MaxHeapFreeRatio=100",
@@ -58,7 +62,26 @@ public final class Jvm {
             // A dozen optimising compilers would take these few cores for the first minute of trading.
             flags.add("-XX:TieredStopAtLevel=1");
         }
+        if (Runtime.version().feature() == 17 && Runtime.version().update() >= 15) {
+            // Compiled calls are relinked through this buffer, and each time that it fills, all threads stop.
+            flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:InlineCacheBufferSize=512k"));
+        }
+        // By default each node has compilers for the whole host, and they starve its loop as it warms up.
+        flags.add("-XX:CICompilerCount=" + Math.max(2, Math.min(6, 2 * host.cores() / config.nodesBeside(node))));
+        flags.add("-XX:CompileCommand=quiet");
+        // A limit that no method meets leaves these to the quick compiler, and the optimising one to the node's own
+        // code.
+        packagesOnlyPractised(node)
+                .forEach(name -> flags.add("-XX:CompileCommand=MaxNodeLimit,io.kestrel." + name + ".*::*,1"));
         return flags;
+    }
+
+    /** The code that a node runs only as the other parties of its warm-up. */
+    private static Stream<String> packagesOnlyPractised(NodeConfig node) {
+        String kind = node.isReplica() ? Streams.kind(node.group()) : node.group();
+        Stream<String> others =
+                Stream.of("oms", "matching", "bus", "gateway", "warmup").filter(name -> !name.equals(kind));
+        return node.isReplica() ? others : Stream.concat(others, Stream.of("node", "replication", "stream", "state"));
     }
 
     /** The command line that runs {@code kestrel} with these arguments, on the Java and the jar of this process. */

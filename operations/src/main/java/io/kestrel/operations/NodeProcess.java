@@ -86,6 +86,11 @@ public final class NodeProcess {
         return clusterFile.resolveSibling("logs").resolve(node.name() + ".log");
     }
 
+    /** Exists while the node warms up. */
+    public Path warmUpFolder() {
+        return runDir.resolve(node.name() + ".warm-up");
+    }
+
     public OptionalLong pid() throws IOException {
         return pidFile.livePid();
     }

@@ -1,0 +1,79 @@
+package io.kestrel.warmup;
+
+import io.kestrel.client.KestrelException;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Trades on a {@link PracticeVenue}, beside a node that is already at work. See journal/warm-up.md. */
+public final class WarmUp {
+    /** Enough to load and link the code of trading and of a failover, which would be half of a first failover's time. */
+    private static final int FIRST_REQUESTS = 500;
+
+    private static final int ROUND_REQUESTS = 2_000;
+    /** A change of leader that meets compiled code shows the compiler what it had left out. */
+    private static final int HANDOVER_ROUND = 15;
+
+    private static final long WINDOW_NS = 1_000_000_000;
+    private static final long REST_NS = 100_000_000;
+    /** The compilers' time in a window, below which they have only rare code left. */
+    private static final long QUIET_MS = 400;
+
+    private final PracticeVenue venue;
+    private final BooleanSupplier nodeIsBusy;
+    private int rounds;
+
+    private WarmUp(PracticeVenue venue, BooleanSupplier nodeIsBusy) {
+        this.venue = venue;
+        this.nodeIsBusy = nodeIsBusy;
+    }
+
+    /**
+     * Trades through a failover, and then until the compilers are all but idle or {@code limit} has passed.
+     *
+     * @param kind the kind of group whose leaders and followers matter to this process
+     * @param nodeIsBusy whether to leave the processor to real work, which has its own code compiled
+     * @return how many trades were made
+     * @throws KestrelException if the practice has failed, which does the node no harm
+     */
+    public static long run(Path folder, String kind, Duration limit, BooleanSupplier nodeIsBusy) throws IOException {
+        long endNs = System.nanoTime() + limit.toNanos();
+        try (PracticeVenue venue = new PracticeVenue(folder, kind)) {
+            venue.trade(FIRST_REQUESTS);
+            venue.failOver(FIRST_REQUESTS);
+            new WarmUp(venue, nodeIsBusy).practiseUntil(endNs);
+            return venue.trades();
+        }
+    }
+
+    private void practiseUntil(long endNs) {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        while (System.nanoTime() - endNs < 0) {
+            long beforeMs = compilers.getTotalCompilationTime();
+            boolean unbroken = practiseFor(Math.min(WINDOW_NS, endNs - System.nanoTime()));
+            if (unbroken && rounds > HANDOVER_ROUND && compilers.getTotalCompilationTime() - beforeMs < QUIET_MS) {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether it never had to give way to the node. */
+    private boolean practiseFor(long lengthNs) {
+        boolean unbroken = true;
+        for (long startNs = System.nanoTime(); System.nanoTime() - startNs < lengthNs; ) {
+            if (nodeIsBusy.getAsBoolean()) {
+                unbroken = false;
+                LockSupport.parkNanos(REST_NS);
+            } else if (++rounds == HANDOVER_ROUND) {
+                venue.handBack();
+            } else {
+                venue.trade(ROUND_REQUESTS);
+            }
+        }
+        return unbroken;
+    }
+}
