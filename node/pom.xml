@@ -10,5 +10,6 @@
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-oms</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-bus</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>net.java.dev.jna</groupId><artifactId>jna</artifactId><version>5.17.0</version><scope>runtime</scope></dependency>
   </dependencies>
 </project>

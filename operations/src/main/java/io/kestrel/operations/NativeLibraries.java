@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
-/** Netty, SQLite and Kafka's zstd each unpack a library and load it, which a folder mounted noexec forbids. */
+/** Netty, JNA, SQLite and Kafka's zstd each unpack a library and load it, which a folder mounted noexec forbids. */
 final class NativeLibraries {
     private static final List<String> FOLDER_PROPERTIES =
-            List.of("io.netty.native.workdir", "org.sqlite.tmpdir", "ZstdTempFolder");
+            List.of("io.netty.native.workdir", "org.sqlite.tmpdir", "ZstdTempFolder", "jna.tmpdir");
 
     private static boolean placed;
 
@@ -20,6 +20,8 @@ final class NativeLibraries {
     /** Call it before the first connection. They go to the temporary folder, or else to the cluster's own. */
     static synchronized void place(Path runDir) throws IOException {
         Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+        // By itself, JNA would choose a folder in the user's home.
+        System.getProperties().putIfAbsent("jna.tmpdir", temporary.toString());
         if (!placed && !canLoadFrom(temporary)) {
             if (!Files.isWritable(Files.exists(runDir) ? runDir : runDir.getParent())
                     || !canLoadFrom(PrivateFiles.folder(runDir))) {

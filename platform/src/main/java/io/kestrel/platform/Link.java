@@ -35,6 +35,12 @@ public interface Link {
         return VERSION;
     }
 
+    /**
+     * Has the link close at the instant at which this process is killed, or stopped by a signal, which is well before its
+     * other links do. Neither end may send on it afterwards.
+     */
+    default void tieToProcess() {}
+
     /** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
     void close();
 

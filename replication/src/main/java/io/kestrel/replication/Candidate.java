@@ -25,6 +25,7 @@ final class Candidate implements Role {
     private final Set<String> answered = new HashSet<>();
     private boolean pre = true;
     private long nextAskNs;
+    private long askGapNs;
     private long deadlineNs;
 
     Candidate(Platform platform, Settings settings, History history, Peers peers, Roles roles) {
@@ -53,7 +54,9 @@ final class Candidate implements Role {
         } else if (nowNs - deadlineNs >= 0) {
             roles.onCampaignLost(explain());
         } else if (nowNs - nextAskNs >= 0) {
-            nextAskNs = nowNs + settings.heartbeatNs() / 2;
+            // A member that was asked just before it saw the leader go has refused, and will not a moment later.
+            askGapNs = Math.min(2 * askGapNs + settings.heartbeatNs() / 20, settings.heartbeatNs() / 2);
+            nextAskNs = nowNs + askGapNs;
             PeerMessage ask = new PeerMessage.AskVote(
                     history.term() + (pre ? 1 : 0), pre, campaign, history.log.lastIndex(), history.log.lastTerm());
             for (Member member : history.membership.current()) {

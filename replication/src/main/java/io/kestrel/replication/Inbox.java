@@ -1,14 +1,19 @@
 package io.kestrel.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** Passes each peer's message to the role or the part of the replica that it is for. */
 public final class Inbox {
+    private record Caller(String name, long pair) {}
+
     private final Platform platform;
     private final Settings settings;
     private final History history;
@@ -19,7 +24,7 @@ public final class Inbox {
     private final Installer installer;
     private final Roles roles;
     private final Voter voter;
-    private final Map<Link, String> callers = new HashMap<>();
+    private final Map<Link, Caller> callers = new LinkedHashMap<>();
     private boolean stopped;
 
     Inbox(
@@ -48,13 +53,13 @@ public final class Inbox {
     /** Takes a frame from a link that a peer opened. */
     public void onFrame(Link link, DirectBuffer frame) {
         PeerMessage message = PeerMessage.CODEC.decode(frame);
-        String from = callers.get(link);
+        Caller from = callers.get(link);
         if (from != null) {
-            onMessage(from, link, message);
+            onMessage(from.name, link, message);
         } else if (message instanceof PeerMessage.Hello hello
                 && hello.group().equals(settings.groupStamp())
                 && hello.to().equals(settings.name())) {
-            callers.put(link, hello.from().name());
+            callers.put(link, new Caller(hello.from().name(), hello.pair()));
             peers.locate(hello.from());
         } else {
             throw new MalformedException(
@@ -62,9 +67,20 @@ public final class Inbox {
         }
     }
 
+    /** A link ends with its lifeline. Closing it keeps a dead leader's last frames from passing for signs of life. */
     public void onClose(Link link) {
-        if (callers.remove(link) != null && roles.current() instanceof Follower follower) {
-            follower.onClose(link);
+        Caller gone = callers.get(link);
+        if (gone == null) {
+            return;
+        }
+        for (Link each : List.copyOf(callers.keySet())) {
+            if (each.equals(link) || (gone.pair != 0 && requireNonNull(callers.get(each)).pair == gone.pair)) {
+                callers.remove(each);
+                each.close();
+                if (roles.current() instanceof Follower follower) {
+                    follower.onClose(each);
+                }
+            }
         }
     }
 

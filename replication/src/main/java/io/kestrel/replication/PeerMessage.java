@@ -3,6 +3,7 @@ package io.kestrel.replication;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -11,9 +12,14 @@ import org.agrona.DirectBuffer;
 public sealed interface PeerMessage {
     Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
-    /** Opens a link, so that a node at a wrong address is noticed and a moved one is found. */
+    /**
+     * Opens a link, so that a node at a wrong address is noticed and a moved one is found.
+     *
+     * @param pair shared by a link and its lifeline, which carries nothing and closes first when the sender dies; or 0
+     */
     @Tag(1)
-    record Hello(String group, Member from, String to) implements PeerMessage {}
+    record Hello(
+            String group, Member from, String to, @Since(2) long pair) implements PeerMessage {}
 
     /** A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting. */
     @Tag(2)

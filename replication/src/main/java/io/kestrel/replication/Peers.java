@@ -17,7 +17,10 @@ import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** This node's links to the other members. All stay open, so that an election costs no connecting. */
+/**
+ * This node's links to the other members. All stay open, so that an election costs no connecting. Each has a lifeline, by
+ * which the member learns of this node's death at once.
+ */
 final class Peers {
     private static final long IDLE_NS = 500_000_000;
 
@@ -123,6 +126,7 @@ final class Peers {
             boolean stale = !located.contains(peer.member);
             if (stale) {
                 peer.dialer.stop();
+                peer.dropLifeline();
             }
             return stale;
         });
@@ -137,6 +141,7 @@ final class Peers {
     private final class Peer implements Link.Listener {
         private final Member member;
         private final Dialer dialer;
+        private @Nullable Dialer lifeline;
         private boolean waiting;
         private long askedNs;
 
@@ -148,6 +153,9 @@ final class Peers {
 
         void poll(long nowNs) {
             dialer.poll(nowNs);
+            if (lifeline != null) {
+                lifeline.poll(nowNs);
+            }
             if (waiting && dialer.link() != null && nowNs - askedNs > settings.stuckDiskNs()) {
                 waiting = false;
                 dialer.redial();
@@ -160,7 +168,13 @@ final class Peers {
         public void onOpen(Link link) {
             waiting = false;
             Member self = new Member(settings.name(), requireNonNull(addresses.get(settings.name())));
-            reply(link, new PeerMessage.Hello(settings.groupStamp(), self, member.name()));
+            var hello = new PeerMessage.Hello(
+                    settings.groupStamp(),
+                    self,
+                    member.name(),
+                    platform.random().nextLong());
+            reply(link, hello);
+            lifeline = new Dialer(platform, member.address(), key, new Lifeline(hello));
             listener.onConnected(member.name());
         }
 
@@ -169,6 +183,35 @@ final class Peers {
             waiting = false;
             listener.onMessage(member.name(), link, PeerMessage.CODEC.decode(frame));
         }
+
+        @Override
+        public void onClose(Link link, String cause) {
+            dropLifeline();
+        }
+
+        void dropLifeline() {
+            if (lifeline != null) {
+                lifeline.stop();
+                lifeline = null;
+            }
+        }
+    }
+
+    private final class Lifeline implements Link.Listener {
+        private final PeerMessage.Hello hello;
+
+        Lifeline(PeerMessage.Hello hello) {
+            this.hello = hello;
+        }
+
+        @Override
+        public void onOpen(Link link) {
+            reply(link, hello);
+            link.tieToProcess();
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame) {}
 
         @Override
         public void onClose(Link link, String cause) {}

@@ -3,11 +3,13 @@ package io.kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,45 @@ class FailoverTest {
 
         assertThat(scenario.exchange.traders().unanswered()).isPositive();
         scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1", "bus-1"})
+    void followersReplaceAKilledOrStoppedLeaderWithoutWaitingForItsSilence(String group) {
+        var scenario = new Scenario(3);
+        for (Consumer<Host> fault : List.<Consumer<Host>>of(Host::crash, Host::stopBySignal)) {
+            Replica leader = scenario.awaitLeader(group);
+            scenario.exchange.traders().send(50);
+            scenario.world.runFor(2 * World.MILLIS);
+
+            fault.accept(leader.host());
+
+            assertThat(scenario.world.runUntil(
+                            () -> scenario.peersOf(leader).stream().anyMatch(peer -> peer.hasRole("leader")),
+                            40 * World.MILLIS))
+                    .isTrue();
+            scenario.healAndAudit();
+        }
+    }
+
+    @Test
+    void aBrokenLifelineOrAStoppedFollowerCausesNoElection() {
+        var scenario = new Scenario(3);
+        Replica leader = scenario.awaitLeader("matching-1");
+        Host follower = scenario.peersOf(leader).get(0).host();
+        long term = scenario.statusOf(leader).term();
+
+        scenario.world.network().linksOf(leader.host()).stream()
+                .filter(link -> link.isTied() && link.remote().equals(follower))
+                .findFirst()
+                .orElseThrow()
+                .reset();
+        scenario.trade(100);
+        follower.stopBySignal();
+        scenario.trade(100);
+
+        scenario.healAndAudit();
+        assertThat(scenario.statusOf(scenario.awaitLeader("matching-1")).term()).isEqualTo(term);
     }
 
     @Test

@@ -40,6 +40,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
     private @Nullable Future<?> deadline;
+    private @Nullable Lifeline lifeline;
     private int maxFrameBytes;
     private int version;
     private boolean dialled;
@@ -137,8 +138,20 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     }
 
     @Override
-    public void close() {
+    public void tieToProcess() {
         if (open) {
+            try {
+                requireNonNull(wire).flush();
+                lifeline = new Lifeline(loop, wire, () -> abort("closed by " + peer + ", or by a signal"));
+            } catch (IOException e) {
+                onEnd(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (open && lifeline == null) {
             closeGently("closed by this end");
         } else {
             abort("closed by this end");
@@ -236,6 +249,9 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     public void onClosed() {
         end("closed by this end");
         reader.release();
+        if (lifeline != null) {
+            lifeline.release();
+        }
         if (!dialled) {
             network.onAcceptedClosed(this, identity);
         }

@@ -80,6 +80,13 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
         }
     }
 
+    final void unwatch() {
+        if (registration != null) {
+            registration.cancel();
+            registration = null;
+        }
+    }
+
     @Override
     public final FileDescriptor fd() {
         return this;

@@ -1,5 +1,6 @@
 package io.kestrel.platform.real;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +10,13 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.Scope;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,7 +84,77 @@ class ServerProcessTest {
                 .isEqualTo("refused: busy: the server has its limit of 200 connections");
     }
 
+    @Test
+    void aTiedLinkClosesAtAStopAndTheOthersStayOpen() throws IOException, InterruptedException {
+        Recorder plain = net.connect(Loopback.NODE);
+        Link link = plain.awaitOpen();
+        Recorder tied = tie();
+
+        signal("STOP");
+        assertThat(tied.awaitClose()).startsWith("closed by");
+        signal("CONT");
+
+        assertThat(output.lines().anyMatch(line -> line.contains("or by a signal")))
+                .isTrue();
+        assertThat(plain.heardNothing()).isTrue();
+        net.client.execute(() -> link.send(new UnsafeBuffer(new byte[1])));
+        assertThat(child.waitFor()).isEqualTo(1);
+    }
+
+    @Test
+    void aTiedLinkStillClosesWhenEitherEndSaysSo() throws IOException {
+        Recorder first = tie();
+        Link trigger = net.connect(Loopback.NODE).awaitOpen();
+        assertThat(first.heardNothing()).isTrue();
+        net.client.execute(() -> trigger.send(new UnsafeBuffer(new byte[Child.CLOSE_TIED])));
+        assertThat(first.awaitClose()).startsWith("closed by");
+
+        tie();
+        net.client.close();
+        assertThat(output.lines().anyMatch(line -> line.contains("or by a signal")))
+                .isTrue();
+    }
+
+    /** Returns once the child has given up the descriptor of a new link. */
+    private Recorder tie() throws IOException {
+        Recorder heard = net.connect(Loopback.NODE);
+        Link link = heard.awaitOpen();
+        long before = nullDescriptors();
+        net.client.execute(() -> link.send(new UnsafeBuffer(new byte[Child.TIE])));
+        while (nullDescriptors() == before) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        return heard;
+    }
+
+    private long nullDescriptors() throws IOException {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + child.pid() + "/fd"))) {
+            return descriptors.filter(ServerProcessTest::isNull).count();
+        }
+    }
+
+    private static boolean isNull(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).endsWith("null");
+        } catch (IOException closedMeanwhile) {
+            return false;
+        }
+    }
+
+    private void signal(String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + child.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     static final class Child extends Recorder {
+        // What a frame of this length asks for.
+        static final int TIE = 2;
+        static final int CLOSE_TIED = 3;
+
+        private @Nullable Link tied;
+
         public static void main(String[] args) throws IOException {
             try (FileDisk disk = FileDisk.lock(Path.of(args[0]))) {
                 EventLoop loop = EventLoop.server("child", Loopback.KEYS, Tls.NONE);
@@ -93,7 +168,20 @@ class ServerProcessTest {
 
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
-            throw new IllegalStateException("planted");
+            if (frame.capacity() == TIE) {
+                tied = link;
+                link.tieToProcess();
+
+            } else if (frame.capacity() == CLOSE_TIED) {
+                requireNonNull(tied).close();
+            } else {
+                throw new IllegalStateException("planted");
+            }
+        }
+
+        @Override
+        public void onClose(Link link, String cause) {
+            System.out.println(cause);
         }
     }
 }

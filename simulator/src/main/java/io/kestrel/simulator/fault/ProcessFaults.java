@@ -2,6 +2,7 @@ package io.kestrel.simulator.fault;
 
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 
 /** Crashes, power cuts, freezes, clock jumps, and disks that misbehave without losing anything. */
@@ -11,7 +12,13 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
     private static final long LONG_STUCK_NS = 3 * World.SECONDS;
 
     void crash() {
-        targets.hosts().forEach(Host::crash);
+        for (Host host : targets.hosts()) {
+            if (world.chance(0.25)) {
+                // Its peers then learn of it only from its other links, as on a host where lifelines do not work.
+                world.network().linksOf(host).stream().filter(SimLink::isTied).forEach(SimLink::silence);
+            }
+            host.crash();
+        }
     }
 
     void cutPower() {
@@ -26,7 +33,11 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
 
     void freeze() {
         Host host = targets.host();
-        host.pause();
+        if (world.chance(0.25)) {
+            host.stopBySignal();
+        } else {
+            host.pause();
+        }
         episodes.endLater(host::resume);
     }
 

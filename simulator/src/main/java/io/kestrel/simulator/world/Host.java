@@ -6,6 +6,7 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,15 @@ public final class Host {
         writesUntilHalt = 0;
     }
 
+    /** Freezes the process as SIGSTOP does, which its peers learn of. */
+    public void stopBySignal() {
+        if (process != null) {
+            List.copyOf(process.links()).forEach(SimLink::interrupt);
+        }
+        pause();
+    }
+
+    /** Freezes it in silence, as a stalled machine does. */
     public void pause() {
         if (process != null && !process.isPaused()) {
             note("freezes");

@@ -38,6 +38,7 @@ public final class SimLink implements Link {
     private State state = State.CONNECTING;
     private @Nullable SimLink peer;
     private boolean owesReset;
+    private boolean tied;
 
     private SimLink(
             World world, SimProcess process, Host remote, Identity identity, SimProcess.Port port, Wire out, Wire in) {
@@ -150,6 +151,22 @@ public final class SimLink implements Link {
         closeBecause("closed here");
     }
 
+    @Override
+    public void tieToProcess() {
+        tied = true;
+    }
+
+    public boolean isTied() {
+        return tied;
+    }
+
+    /** The process is being stopped by a signal. */
+    void interrupt() {
+        if (tied) {
+            closeBecause("interrupted");
+        }
+    }
+
     void flush() {
         if (!unflushed.isEmpty()) {
             long delayNs = world.network().drawDelayNs();
@@ -168,7 +185,10 @@ public final class SimLink implements Link {
             out.loseSomeRest();
         }
         if (process.host().isPowered()) {
-            out.carry(world.spread(100 * World.MICROS, LONGEST_DEATH_NS), 0, this::resetPeer);
+            out.carry(
+                    tied ? world.network().drawDelayNs() : world.spread(100 * World.MICROS, LONGEST_DEATH_NS),
+                    0,
+                    this::resetPeer);
         } else {
             owesReset = true;
         }
