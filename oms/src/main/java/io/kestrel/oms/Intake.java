@@ -1,11 +1,8 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
-import io.kestrel.protocol.Action;
 import io.kestrel.protocol.PaddedCopy;
-import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Submission;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /** Takes a gateway's batch apart, and hands each item to the part that decides on it. */
@@ -19,9 +16,7 @@ final class Intake {
     private final Sessions sessions;
     private final PaddedCopy batch = new PaddedCopy();
     private final Submission submission = new Submission();
-    private final Incoming[] requests = new Incoming[Worklist.MESSAGES];
-    private final RequestLookahead lookahead;
-    private int count;
+    private final Runs<RequestRun> runs;
     private int position;
     private long batchTimeMs;
 
@@ -31,8 +26,11 @@ final class Intake {
         holdings = state.holdings;
         this.desk = desk;
         this.sessions = sessions;
-        lookahead = new RequestLookahead(state);
-        Arrays.setAll(requests, unused -> new Incoming());
+        runs = new Runs<>(state, () -> new RequestRun(venue), new RequestLookahead(state)::run);
+    }
+
+    void foresee(DirectBuffer items) {
+        runs.foresee(items);
     }
 
     void onBatch(DirectBuffer items, long timeMs) {
@@ -51,72 +49,31 @@ final class Intake {
         long ordersBefore = orders.count();
         long workLimit = sessions.cancelWork() + SLICE_ORDERS;
         while (isPaused() && sessions.cancelWork() < workLimit) {
-            position = readUsualRequests(position);
-            if (count < requests.length && isPaused()) {
-                position = readOtherItem(position);
+            RequestRun run = runs.at(batch, position);
+            if (run.count > 0) {
+                desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
             }
-            if (count == requests.length) {
-                decide();
+            if (run.otherItem < run.end) {
+                onOtherItem(run.otherItem);
             }
+            position = run.end;
         }
-        decide();
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
     }
 
-    /** Returns where the first item that it has not taken starts. */
-    private int readUsualRequests(int first) {
-        byte[] bytes = batch.bytes();
-        int length = batch.length();
-        int at = first;
-        int size = count;
-        for (; size < requests.length && at < length; size++) {
-            int end = at + 1 + (bytes[at] & 0xFF);
-            if (end > length || !requests[size].readItem(bytes, at + 1, end)) {
-                break;
-            }
-            at = end;
-        }
-        count = size;
-        return at;
-    }
-
-    /** Returns where the item ends. One that claims more than is left takes the rest of the batch with it. */
-    private int readOtherItem(int at) {
-        int end = at + 1 + (batch.bytes()[at] & 0xFF);
-        Reader item = batch.reader(at + 1, end);
+    private void onOtherItem(int at) {
         try {
-            submission.read(item);
+            submission.read(batch.reader(at + 1, RequestRun.endOfItem(batch, at)));
         } catch (MalformedException e) {
             venue.count(Venue.SKIPPED_ITEMS);
-            return end;
+            return;
         }
         if (submission.kind != Submission.Kind.REQUEST) {
-            decide();
             sessions.onItem(submission);
-        } else if (submission.request.action == Action.AMEND && !venue.hasRules2()) {
+        } else if (RequestRun.isUnknown(submission, venue)) {
             venue.count(Venue.SKIPPED_ITEMS);
-        } else if (submission.session != 0) {
-            Incoming request = requests[count++];
-            request.set(submission.request);
-            request.end = item.position();
-            item = batch.reader(at + 1, end);
-            request.session = item.varint();
-            request.start = item.position();
-            if (request.cancelsEverywhere()) {
-                // Its work must count before the next item is read.
-                decide();
-            }
-        }
-        return end;
-    }
-
-    private void decide() {
-        if (count > 0) {
-            lookahead.run(requests, count);
-            desk.onRequests(requests, count, batch.bytes(), batchTimeMs);
-            count = 0;
         }
     }
 }

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
@@ -157,6 +158,15 @@ public final class OmsMachine implements Machine {
         leases.onTime(timeMs);
         receipts.onBlock(matchingGroup(stream, RECEIPTS), block);
         return true;
+    }
+
+    @Override
+    public void foresee(LogCommand command) {
+        if (command instanceof LogCommand.Submit submit) {
+            intake.foresee(submit.batch());
+        } else if (command instanceof LogCommand.Intake results) {
+            settlement.foresee(results.excerpt());
+        }
     }
 
     @Override

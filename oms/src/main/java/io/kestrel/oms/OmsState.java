@@ -35,6 +35,11 @@ final class OmsState {
     final PeerGroups peers = new PeerGroups(sinceRules3);
     final UncountedReduces uncounted = new UncountedReduces(sinceRules3);
 
+    /** Rises with every change that can make a {@link Run} wrong. Other changes only spoil its hints. */
+    long shape() {
+        return (long) memory.moves() + accounts.lastSlot() + venue.instrumentCount() + venue.rulesVersion();
+    }
+
     void restore(InputStream image) throws IOException {
         memory.restore(image);
         accounts.used.addAll(accounts.highestUsedAccount(), account -> accounts.slot(account) != Pool.NONE);

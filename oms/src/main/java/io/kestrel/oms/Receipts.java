@@ -20,7 +20,7 @@ final class Receipts {
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
-    private final Prefetcher lines = new Prefetcher(Worklist.MESSAGES);
+    private final Prefetcher lines = new Prefetcher(Run.MESSAGES);
     private final PaddedCopy block = new PaddedCopy();
     private final Reader message = new Reader();
     private Reader messages = new Reader();
@@ -90,7 +90,7 @@ final class Receipts {
     private int answerRun() {
         SentRequests sent = state.sent;
         boolean asForeseen = nextSequence == sent.lastAnswered(matchingGroup) + 1;
-        int length = sent.waitingRun(matchingGroup, Math.min(Worklist.MESSAGES, unanswered));
+        int length = sent.waitingRun(matchingGroup, Math.min(Run.MESSAGES, unanswered));
         long run = sent.answer(matchingGroup, length, nextSequence);
         fetchAccounts(run, length);
         if (!asForeseen) {

@@ -9,6 +9,9 @@ import io.kestrel.state.Prefetcher;
  * taken for all of them at once, with no jump on what it reads. Nothing changes here, and findings are only hints.
  */
 final class RequestLookahead {
+    /** For one request: a replace that starts a page. */
+    static final int MOST_LINES = 12;
+
     private final Accounts accounts;
     private final Holdings holdings;
     private final Collateral collateral;
@@ -16,7 +19,6 @@ final class RequestLookahead {
     private final OpenOrders orders;
     private final ResendWindows windows;
 
-    private final Prefetcher lines = new Prefetcher(3 * Worklist.MESSAGES);
     private final Worklist entering = new Worklist();
     /** The orders that do not freeze asset 0, so that their holdings are in the index. */
     private final Worklist indexed = new Worklist();
@@ -34,27 +36,30 @@ final class RequestLookahead {
         windows = state.windows;
     }
 
-    void run(Incoming[] requests, int count) {
-        sort(requests, count);
-        lines.fetch();
+    void run(RequestRun run) {
+        Incoming[] requests = run.requests;
+        int count = run.count;
+        Prefetcher lines = run.lines;
+        sort(requests, count, lines);
+        lines.fetchAndKeep();
 
-        listAccounts(requests, count);
-        listBuckets(requests);
-        listTargetsBuckets(requests);
-        lines.fetch();
+        listAccounts(requests, count, lines);
+        listBuckets(requests, lines);
+        listTargetsBuckets(requests, lines);
+        lines.fetchAndKeep();
 
-        listWindows(requests, count);
+        listWindows(requests, count, lines);
         findFunds(requests);
-        listPagesAndFunds(requests);
-        listTargetsPages();
-        lines.fetch();
+        listPagesAndFunds(requests, lines);
+        listTargetsPages(lines);
+        lines.fetchAndKeep();
 
-        listPageTurns(requests);
-        listTargets(requests);
-        lines.fetch();
+        listPageTurns(requests, lines);
+        listTargets(requests, lines);
+        lines.fetchAndKeep();
     }
 
-    private void sort(Incoming[] requests, int count) {
+    private void sort(Incoming[] requests, int count, Prefetcher lines) {
         int entered = 0;
         int changes = 0;
         int others = 0;
@@ -72,7 +77,7 @@ final class RequestLookahead {
         indexed.size = others;
     }
 
-    private void listAccounts(Incoming[] requests, int count) {
+    private void listAccounts(Incoming[] requests, int count, Prefetcher lines) {
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
             request.slot = accounts.slot(request.account);
@@ -80,7 +85,7 @@ final class RequestLookahead {
         }
     }
 
-    private void listBuckets(Incoming[] requests) {
+    private void listBuckets(Incoming[] requests, Prefetcher lines) {
         for (int at = 0; at < indexed.size; at++) {
             Incoming request = requests[indexed.owners[at]];
             indexed.keys[at] = Holdings.hash(request.slot, request.frozenAsset);
@@ -88,7 +93,7 @@ final class RequestLookahead {
         indexed.locate(holdings.index(), lines);
     }
 
-    private void listTargetsBuckets(Incoming[] requests) {
+    private void listTargetsBuckets(Incoming[] requests, Prefetcher lines) {
         for (int at = 0; at < changing.size; at++) {
             Incoming request = requests[changing.owners[at]];
             changing.keys[at] = OrderPages.hash(request.slot, request.target);
@@ -96,20 +101,20 @@ final class RequestLookahead {
         changing.locate(pages.index(), lines);
     }
 
-    private void listTargetsPages() {
+    private void listTargetsPages(Prefetcher lines) {
         changing.resolve(pages.index());
         for (int at = 0; at < changing.size; at++) {
             lines.add(pages.lineOf(changing.keys[at]));
         }
     }
 
-    private void listTargets(Incoming[] requests) {
+    private void listTargets(Incoming[] requests, Prefetcher lines) {
         for (int at = 0; at < changing.size; at++) {
             lines.add(orders.view(pages.order(changing.keys[at], requests[changing.owners[at]].target)));
         }
     }
 
-    private void listWindows(Incoming[] requests, int count) {
+    private void listWindows(Incoming[] requests, int count, Prefetcher lines) {
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
             long account = accounts.view(request.slot);
@@ -125,7 +130,7 @@ final class RequestLookahead {
         }
     }
 
-    private void listPagesAndFunds(Incoming[] requests) {
+    private void listPagesAndFunds(Incoming[] requests, Prefetcher lines) {
         for (int at = 0; at < entering.size; at++) {
             Incoming request = requests[entering.owners[at]];
             entering.keys[at] = pages.newest(request.slot);
@@ -135,7 +140,7 @@ final class RequestLookahead {
     }
 
     /** For an order that starts a page: its place in the index, and what dropping the page before it would touch. */
-    private void listPageTurns(Incoming[] requests) {
+    private void listPageTurns(Incoming[] requests, Prefetcher lines) {
         int size = 0;
         for (int at = 0; at < entering.size; at++) {
             Incoming request = requests[entering.owners[at]];

@@ -4,30 +4,28 @@ import io.kestrel.protocol.FlatResult;
 import io.kestrel.state.Prefetcher;
 
 /**
- * Pulls into the cache what the next results will need, as {@link RequestLookahead} does. The orders that they name
- * are counted from 0: each result's own, and after it a fill's maker.
- */
+ * Pulls into the cache what the next results will need, as {@link RequestLookahead} does. */
 final class ResultLookahead {
+    /** For one result: a fill that empties two pages. */
+    static final int MOST_LINES = 23;
+
     private final Accounts accounts;
     private final Holdings holdings;
     private final Collateral collateral;
     private final OpenOrders orders;
     private final OrderPages pages;
 
-    private final int[] slots = new int[2 * Worklist.MESSAGES];
-    private final long[] requests = new long[slots.length];
-    private final long[] records = new long[slots.length];
-    private final int[] emptying = new int[slots.length];
+    private final long[] requests = new long[2 * Run.MESSAGES];
+    private final long[] records = new long[requests.length];
+    private final int[] emptying = new int[requests.length];
     /** The order that each fill names first. */
-    private final int[] takers = new int[Worklist.MESSAGES];
+    private final int[] takers = new int[Run.MESSAGES];
 
     private final Worklist named = new Worklist();
-    private final int[] sellers = new int[Worklist.MESSAGES];
+    private final int[] sellers = new int[Run.MESSAGES];
     private final Worklist buying = new Worklist();
     /** The fills whose sellers are not paid in asset 0, which the account itself points to. */
     private final Worklist selling = new Worklist();
-
-    private final Prefetcher lines = new Prefetcher(6 * Worklist.MESSAGES);
 
     ResultLookahead(OmsState state) {
         accounts = state.accounts;
@@ -37,37 +35,32 @@ final class ResultLookahead {
         pages = state.pages;
     }
 
-    void run(FlatResult[] results, int count) {
-        name(results, count);
-        lines.fetch();
+    void run(ResultRun run) {
+        FlatResult[] results = run.results;
+        int count = run.count;
+        Prefetcher lines = run.lines;
+        name(results, count, run.slots, lines);
+        lines.fetchAndKeep();
 
-        listAccounts();
+        listAccounts(run.slots, lines);
         named.locate(pages.index(), lines);
-        listBuckets(results);
-        lines.fetch();
+        listBuckets(results, run.slots, lines);
+        lines.fetchAndKeep();
 
-        listPages();
-        listProceeds();
-        lines.fetch();
+        listPages(lines);
+        System.arraycopy(named.keys, 0, run.likelyPages, 0, named.size);
+        listProceeds(lines);
+        lines.fetchAndKeep();
 
-        listOrders();
-        lines.fetch();
+        listOrders(lines);
+        lines.fetchAndKeep();
 
-        listFunds();
-        lines.fetch();
-    }
-
-    /** Exact, because results open no accounts. */
-    int slot(int order) {
-        return slots[order];
-    }
-
-    int likelyPage(int order) {
-        return named.keys[order];
+        listFunds(lines);
+        lines.fetchAndKeep();
     }
 
     /** Leaves each account where its slot will be. A maker is written for every result, and kept only for a fill. */
-    private void name(FlatResult[] results, int count) {
+    private void name(FlatResult[] results, int count, int[] slots, Prefetcher lines) {
         int size = 0;
         int fills = 0;
         for (int at = 0; at < count; at++) {
@@ -89,7 +82,7 @@ final class ResultLookahead {
         }
     }
 
-    private void listAccounts() {
+    private void listAccounts(int[] slots, Prefetcher lines) {
         for (int at = 0; at < named.size; at++) {
             int slot = accounts.slot(slots[at]);
             slots[at] = slot;
@@ -98,7 +91,7 @@ final class ResultLookahead {
         }
     }
 
-    private void listBuckets(FlatResult[] results) {
+    private void listBuckets(FlatResult[] results, int[] slots, Prefetcher lines) {
         int size = 0;
         for (int at = 0; at < buying.size; at++) {
             FlatResult fill = results[buying.owners[at]];
@@ -114,14 +107,14 @@ final class ResultLookahead {
         buying.locate(holdings.index(), lines);
     }
 
-    private void listPages() {
+    private void listPages(Prefetcher lines) {
         named.resolve(pages.index());
         for (int at = 0; at < named.size; at++) {
             lines.add(pages.lineOf(named.keys[at]));
         }
     }
 
-    private void listProceeds() {
+    private void listProceeds(Prefetcher lines) {
         buying.resolve(holdings.index());
         for (int at = 0; at < buying.size; at++) {
             lines.add(holdings.lineOf(buying.keys[at]));
@@ -134,7 +127,7 @@ final class ResultLookahead {
     }
 
     /** Also the neighbours of the pages that will be dropped. */
-    private void listOrders() {
+    private void listOrders(Prefetcher lines) {
         int dropped = 0;
         for (int at = 0; at < named.size; at++) {
             int page = named.keys[at];
@@ -149,7 +142,7 @@ final class ResultLookahead {
         }
     }
 
-    private void listFunds() {
+    private void listFunds(Prefetcher lines) {
         for (int at = 0; at < named.size; at++) {
             lines.add(holdings.lineOf(OpenOrders.holding(records[at])));
             lines.add(orders.lineOfTotals(records[at]));

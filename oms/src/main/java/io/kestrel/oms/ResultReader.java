@@ -3,14 +3,11 @@ package io.kestrel.oms;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Excerpt;
-import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.LongArray;
-import io.kestrel.state.Memory;
-import java.util.Arrays;
 
 /**
  * Decodes excerpts of the results streams. It keeps this group's place in each, by which it checks that an excerpt has
@@ -20,11 +17,6 @@ final class ResultReader {
     /** What {@link #open} returns for an excerpt that is incomplete. */
     static final long BROKEN = -1;
 
-    /** What {@link #readSome} has read, and their IDs. What does not decode is for account 0, which no group has. */
-    final FlatResult[] next = new FlatResult[Worklist.MESSAGES];
-
-    final long[] ids = new long[Worklist.MESSAGES];
-
     private final int omsGroup;
     /** By matching group: the last result taken, and the end of the last excerpt. */
     private final LongArray lastPicked;
@@ -32,14 +24,19 @@ final class ResultReader {
     private final LongArray readThrough;
     private final PaddedCopy messages = new PaddedCopy();
     private final Result result = new Result();
+    private final Runs<ResultRun> runs;
     private int position;
     private long lastId;
 
-    ResultReader(int omsGroup, Memory memory) {
+    ResultReader(int omsGroup, OmsState state) {
         this.omsGroup = omsGroup;
-        lastPicked = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
-        readThrough = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
-        Arrays.setAll(next, unused -> new FlatResult());
+        lastPicked = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        readThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        runs = new Runs<>(state, () -> new ResultRun(omsGroup), new ResultLookahead(state)::run);
+    }
+
+    void foresee(Excerpt excerpt) {
+        runs.foresee(excerpt.messages());
     }
 
     /** Returns the last sequence that this group had been given when the excerpt's last result arose, or 0 if unknown. */
@@ -92,39 +89,20 @@ final class ResultReader {
         }
     }
 
-    /** Reads on in a whole excerpt. Returns how many results, or 0 at its end. */
-    int readSome() {
-        byte[] bytes = messages.bytes();
-        int length = messages.length();
-        int end = position;
-        int count = 0;
-        for (; count < next.length && end < length; count++) {
-            int start = end + 1;
-            end = start + (bytes[end] & 0xFF);
-            int head = bytes[start];
-            int fields = start + 1;
-            if (Addressees.areIn(head)) {
-                Reader message = messages.reader(start, end);
-                result.to.read(message);
-                fields = message.position();
-                lastId += result.to.backFor(omsGroup) - 1;
-            }
-            ids[count] = ++lastId;
-            if (!next[count].read(head, bytes, fields, end)) {
-                readUnusual(messages.reader(start, end), next[count]);
-            }
-        }
-        position = end;
-        return count;
+    boolean hasMore() {
+        return position < messages.length();
     }
 
-    private void readUnusual(Reader message, FlatResult into) {
-        try {
-            into.set(result.read(message));
-        } catch (MalformedException e) {
-            into.kind = FlatResult.MISSED;
-            into.account = 0;
-        }
+    /** Reads on in a whole excerpt. */
+    ResultRun nextRun() {
+        ResultRun run = runs.at(messages, position);
+        position = run.end;
+        return run;
+    }
+
+    /** The ID of a run's result. Ask for each of them once, in order. */
+    long nextId(ResultRun run, int at) {
+        return lastId += run.idSteps[at];
     }
 
     /** The ID through which a matching group's results have been applied. */

@@ -31,12 +31,12 @@ final class Settlement {
     private final ChangeWriter changes;
 
     private final ResultReader results;
-    private final ResultLookahead lookahead;
+
     private final Trade trade = new Trade();
 
     Settlement(
             int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades, ChangeWriter changes) {
-        results = new ResultReader(omsGroup, state.memory);
+        results = new ResultReader(omsGroup, state);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
@@ -49,7 +49,10 @@ final class Settlement {
         this.reporter = reporter;
         this.trades = trades;
         this.changes = changes;
-        lookahead = new ResultLookahead(state);
+    }
+
+    void foresee(Excerpt excerpt) {
+        results.foresee(excerpt);
     }
 
     /** The ID through which a matching group's results have been settled. */
@@ -66,10 +69,9 @@ final class Settlement {
         if (lastSequence > receipts.through(group)) {
             return NodeMessage.Refusal.NOT_WANTED;
         }
-        for (int count = results.readSome(); count > 0; count = results.readSome()) {
+        while (results.hasMore()) {
             changes.beforeResults(group, timeMs);
-            lookahead.run(results.next, count);
-            apply(group, count);
+            apply(group, results.nextRun());
         }
         sent.advanceTo(group, lastSequence);
         uncounted.onSettled(group, lastSequence);
@@ -78,36 +80,37 @@ final class Settlement {
         return null;
     }
 
-    /** {@code named} counts orders as {@link ResultLookahead} does. */
-    private void apply(int group, int count) {
-        for (int at = 0, named = 0; at < count; at++, named++) {
-            FlatResult result = results.next[at];
+    /** {@code named} counts orders as {@link ResultRun} does. */
+    private void apply(int group, ResultRun run) {
+        for (int at = 0, named = 0; at < run.count; at++, named++) {
+            FlatResult result = run.results[at];
+            long resultId = results.nextId(run, at);
             if (result.account == 0) {
                 venue.count(Venue.STRAY_RESULTS);
                 named += result.kind == FlatResult.FILL ? 1 : 0;
             } else if (result.kind == FlatResult.FILL) {
-                boolean holdsTaker = settle(named, result, false, group, results.ids[at]);
+                boolean holdsTaker = settle(run, named, result, false, group, resultId);
                 if (holdsTaker) {
-                    emitTrade(group, results.ids[at], result);
+                    emitTrade(group, resultId, result);
                 }
-                if (settle(++named, result, true, group, results.ids[at]) && !holdsTaker && venue.hasRules3()) {
-                    changes.onMakerFill(group, results.ids[at]);
+                if (settle(run, ++named, result, true, group, resultId) && !holdsTaker && venue.hasRules3()) {
+                    changes.onMakerFill(group, resultId);
                 }
             } else {
-                onOtherResult(named, result, group);
+                onOtherResult(run, named, result, group);
             }
         }
     }
 
-    private boolean settle(int named, FlatResult fill, boolean maker, int group, long resultId) {
-        int slot = lookahead.slot(named);
+    private boolean settle(ResultRun run, int named, FlatResult fill, boolean maker, int group, long resultId) {
+        int slot = run.slots[named];
         if (slot == Pool.NONE) {
-            if (lookahead.slot(maker ? named - 1 : named + 1) == Pool.NONE) {
+            if (run.slots[maker ? named - 1 : named + 1] == Pool.NONE) {
                 countIfPlaced(maker ? fill.makerAccount : fill.account);
             }
             return false;
         }
-        int order = orders.find(slot, maker ? fill.makerRequest : fill.request, lookahead.likelyPage(named));
+        int order = orders.find(slot, maker ? fill.makerRequest : fill.request, run.likelyPages[named]);
         long record = orders.view(order);
         boolean buys = (fill.takerBuys != 0) != maker;
         long betterBy = buys ? OpenOrders.price(record) - fill.price : fill.price - OpenOrders.price(record);
@@ -130,13 +133,13 @@ final class Settlement {
         return true;
     }
 
-    private void onOtherResult(int named, FlatResult result, int group) {
-        int slot = lookahead.slot(named);
+    private void onOtherResult(ResultRun run, int named, FlatResult result, int group) {
+        int slot = run.slots[named];
         if (slot == Pool.NONE) {
             countIfPlaced(result.account);
             return;
         }
-        int order = orders.find(slot, result.request, lookahead.likelyPage(named));
+        int order = orders.find(slot, result.request, run.likelyPages[named]);
         long record = orders.view(order);
         boolean closes = result.quantity == OpenOrders.open(record);
         if (result.kind == FlatResult.MISSED) {

@@ -5,11 +5,9 @@ import io.kestrel.state.Prefetcher;
 
 /** Some of a batch's messages, and what each will need from one table. */
 final class Worklist {
-    /** The most messages at a time. */
-    static final int MESSAGES = 128;
 
     /** Hashes, and then the records that they lead to. A fill concerns two orders. */
-    final int[] keys = new int[2 * MESSAGES + 1];
+    final int[] keys = new int[2 * Run.MESSAGES + 1];
 
     /** Which message each is for. */
     final int[] owners = new int[keys.length];

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Image;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Outboxes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -50,6 +52,14 @@ final class TestOms {
 
     private interface Input<T> {
         T giveTo(OmsMachine machine);
+    }
+
+    /** An input that a machine can be shown beforehand. */
+    private record Foreseeable<T>(LogCommand command, Input<T> input) implements Input<T> {
+        @Override
+        public T giveTo(OmsMachine machine) {
+            return input.giveTo(machine);
+        }
     }
 
     private record Snapshot(
@@ -84,10 +94,10 @@ final class TestOms {
         Writer batch = new Writer();
         items.accept(batch);
         long now = timeMs;
-        input(to -> {
+        input(new Foreseeable<>(new LogCommand.Submit(batch.view()), to -> {
             to.onSubmit(batch.view(), now);
             return true;
-        });
+        }));
     }
 
     boolean offer(String stream, Block block) {
@@ -100,7 +110,10 @@ final class TestOms {
     }
 
     NodeMessage.@Nullable Refusal offer(String stream, Excerpt excerpt) {
-        return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))).orElse(null);
+        return input(new Foreseeable<>(
+                        new LogCommand.Intake(stream, excerpt),
+                        to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))))
+                .orElse(null);
     }
 
     void startRules(int version) {
@@ -209,13 +222,28 @@ final class TestOms {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        from.laterInput.forEach(input -> finish(input, restored));
+        replayForeseeing(from.laterInput, restored);
         assertThat(restored.digest()).isEqualTo(machine.digest());
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
         from.streams.forEach((name, stream) ->
                 assertThat(stream.all()).as(name).isEqualTo(stream(name).all()));
         machine = restored;
         streams = from.streams;
+    }
+
+    /** The first machine foresaw nothing. This one is shown most inputs, up to four early, and some at the wrong time. */
+    private void replayForeseeing(List<Input<?>> inputs, OmsMachine to) {
+        SplittableRandom random = new SplittableRandom(inputs.size());
+        int shown = 0;
+        for (int at = 0; at < inputs.size(); at++) {
+            for (int limit = Math.min(inputs.size(), at + random.nextInt(6)); shown < limit; shown++) {
+                int which = random.nextInt(8) == 0 ? random.nextInt(inputs.size()) : shown;
+                if (inputs.get(which) instanceof Foreseeable<?> input) {
+                    to.foresee(input.command);
+                }
+            }
+            finish(inputs.get(at), to);
+        }
     }
 
     private <T> T input(Input<T> input) {

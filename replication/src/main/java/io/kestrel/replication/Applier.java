@@ -22,6 +22,7 @@ final class Applier {
 
     final ReplayCost cost = new ReplayCost();
 
+    private final Platform platform;
     private final StateMachine machine;
     private final ComputeWorker worker;
     private final History history;
@@ -31,6 +32,7 @@ final class Applier {
     private final Stretch stretch;
 
     private long appliedIndex;
+    private long foreseenIndex;
     private long timeMs;
     private boolean afterCommands;
 
@@ -43,6 +45,7 @@ final class Applier {
             History history,
             Agreement agreement,
             Consumer<PeerMessage> peers) {
+        this.platform = platform;
         this.machine = machine;
         this.worker = machine.worker();
         this.history = history;
@@ -139,7 +142,11 @@ final class Applier {
 
     /** Returns whether the loop has more to do at once. The worker wakes it by itself. */
     boolean run() {
-        if (lent || !hasWork()) {
+        if (lent) {
+            return false;
+        }
+        if (!hasWork()) {
+            foresee();
             return false;
         }
         if (!paused && log.entry(appliedIndex + 1).type() != Entry.COMMAND) {
@@ -159,6 +166,24 @@ final class Applier {
         stretch.run();
         deliver();
         return hasWork();
+    }
+
+    /** The loop would only wait for the commit, so the machine prepares for a stretch's worth of what follows. */
+    private void foresee() {
+        foreseenIndex = Math.max(appliedIndex, Math.min(foreseenIndex, log.lastIndex()));
+        if (foreseenIndex == log.lastIndex()) {
+            return;
+        }
+        long startNs = platform.nanoTime();
+        long limit = log.position(appliedIndex) + STRETCH_BYTES;
+        while (foreseenIndex < log.lastIndex() && log.position(foreseenIndex) < limit) {
+            Entry entry = log.entry(++foreseenIndex);
+            if (entry.type() == Entry.COMMAND) {
+                machine.foresee(entry.payload());
+            }
+        }
+        // A replay has this to do as well.
+        cost.record(platform.nanoTime() - startNs, 0);
     }
 
     private boolean hasWork() {

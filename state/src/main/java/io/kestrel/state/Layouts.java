@@ -10,6 +10,7 @@ final class Layouts {
     final Backlog backlog = new Backlog();
     private final List<Added> all = new ArrayList<>();
     private final List<Region> inUse = new ArrayList<>();
+    int moves;
     private int current;
     private int newest;
 

@@ -71,6 +71,7 @@ public final class Memory {
 
     void add(Region array, int words) {
         array.shadow = new Shadow(array, layouts.backlog);
+        array.onMove = () -> layouts.moves++;
         array.growTo(words);
         layouts.add(array, since);
     }
@@ -82,6 +83,11 @@ public final class Memory {
             digest = HashIndex.mix(digest + layouts.digestOf(array) + array.header);
         }
         return digest;
+    }
+
+    /** Rises whenever an array may have moved. It differs between replicas. */
+    public int moves() {
+        return layouts.moves;
     }
 
     /** The bytes that the arrays occupy. */

@@ -1,5 +1,7 @@
 package io.kestrel.state;
 
+import org.agrona.UnsafeApi;
+
 /**
  * Pulls lines into the cache together. A miss takes some 200 ns alone but about 10 among many, and Java has no prefetch
  * instruction, so they are read. The processor overlaps only the reads within a few hundred instructions, which is why
@@ -9,13 +11,18 @@ public final class Prefetcher {
     public static final int LINE_BYTES = 64;
 
     private final long[] addresses;
+    /** Only the checked mode's addresses are no pointers. It keeps them here. */
+    private final long[] tickets;
+
     private int size;
+    private int fetched;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
     private int sum;
 
     public Prefetcher(int capacity) {
-        addresses = new long[capacity];
+        addresses = new long[capacity + 3];
+        tickets = new long[Checks.ON ? capacity : 0];
     }
 
     /** The address must stay valid until {@link #fetch}. Its record may be free. */
@@ -38,25 +45,51 @@ public final class Prefetcher {
         size = at + 3;
     }
 
+    /** Fetches what has been listed, and forgets it. */
     public void fetch() {
+        fetchAndKeep();
+        clear();
+    }
+
+    /** Fetches what has been listed since the last call. */
+    public void fetchAndKeep() {
+        for (int at = fetched; Checks.ON && at < size; at++) {
+            tickets[at] = addresses[at];
+            addresses[at] = Checks.pointerToRead(Fields.evenIfFree(tickets[at]), 0, Integer.BYTES);
+        }
+        read(fetched);
+        fetched = size;
+    }
+
+    /** Fetches all that was kept once more. Their memory's {@link Memory#moves} must not have changed since. */
+    public void fetchAgain() {
+        for (int at = 0; Checks.ON && at < size; at++) {
+            Checks.requireUnmoved(tickets[at], addresses[at]);
+        }
+        read(0);
+    }
+
+    public void clear() {
+        size = 0;
+        fetched = 0;
+    }
+
+    private void read(int first) {
         // The compiler neither keeps fields in registers nor unrolls a loop across reads outside the heap.
         long[] listed = addresses;
         int count = size;
-        for (int at = 0; Checks.ON && at < count; at++) {
-            listed[at] = Fields.evenIfFree(listed[at]);
+        if (first == count) {
+            return;
         }
+        // A second loop for the remainder could leave this one unused while it is compiled, and then twice as slow.
+        listed[count] = listed[count + 1] = listed[count + 2] = listed[first];
         int read = 0;
-        int at = 0;
-        for (; at < count - 3; at += 4) {
-            read += Fields.getInt(listed[at], 0)
-                    + Fields.getInt(listed[at + 1], 0)
-                    + Fields.getInt(listed[at + 2], 0)
-                    + Fields.getInt(listed[at + 3], 0);
-        }
-        for (; at < count; at++) {
-            read += Fields.getInt(listed[at], 0);
+        for (int at = first; at < count; at += 4) {
+            read += UnsafeApi.getInt(listed[at])
+                    + UnsafeApi.getInt(listed[at + 1])
+                    + UnsafeApi.getInt(listed[at + 2])
+                    + UnsafeApi.getInt(listed[at + 3]);
         }
         sum = read;
-        size = 0;
     }
 }

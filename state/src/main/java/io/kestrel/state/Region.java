@@ -54,6 +54,8 @@ abstract class Region {
     @Nullable
     Shadow shadow;
 
+    Runnable onMove = () -> {};
+
     /** Null unless the checked mode is on. */
     private final @Nullable Checks checks = Checks.ON ? new Checks(getClass().getSimpleName()) : null;
 
@@ -213,6 +215,7 @@ abstract class Region {
         long size = mappingFor(bytes(minWords) + OVERHEAD_BYTES) - OVERHEAD_BYTES;
         long padding = address - allocation.start();
         allocation.resize(size + CACHE_LINE_BYTES);
+        onMove.run();
         capacity = (int) Math.min(MAX_WORDS, size / Long.BYTES);
         address = (allocation.start() + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
         if (address != allocation.start() + padding) {

@@ -94,6 +94,11 @@ public final class Host implements StateMachine {
     }
 
     @Override
+    public void foresee(DirectBuffer command) {
+        state.machine.foresee(LogCommand.CODEC.decode(command));
+    }
+
+    @Override
     public boolean isPaused() {
         return state.machine.isPaused();
     }

@@ -38,6 +38,7 @@ final class OmsBenchmark {
     private static final int WARM_UP_MILLIONS = 4;
     private static final int USUAL_BATCH = 300;
     private static final String COLD = "cold";
+    private static final String FORESEEN = "foreseen";
 
     /** What a cold phase reads between two entries, in place of the sockets and the other processes: four times the second cache. */
     private static final int EVICTED_WORDS = (4 << 20) / Long.BYTES;
@@ -99,6 +100,7 @@ final class OmsBenchmark {
         Map<Pass, Histogram> passNs = new EnumMap<>(Pass.class);
         Stream.of(Pass.values()).forEach(pass -> passNs.put(pass, new Histogram(3)));
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long foreseeingNs = 0;
         long allocated = -threads.getCurrentThreadAllocatedBytes();
         for (Entry entry : entries) {
             if (phase.startsWith(COLD)) {
@@ -106,6 +108,12 @@ final class OmsBenchmark {
             }
             if (image != null && entry.pass() == Pass.REQUESTS) {
                 image.writeTo(chunk.clear());
+            }
+            if (phase.contains(FORESEEN)) {
+                foreseeingNs += timedForesee(entry.command());
+            }
+            if (phase.endsWith(COLD)) {
+                evictCaches();
             }
             requireNonNull(passNs.get(entry.pass())).recordValue(timedApply(entry.command()));
         }
@@ -130,13 +138,20 @@ final class OmsBenchmark {
         }
         System.out.printf(
                 Locale.ROOT,
-                "%s: %.0f ns a request%s; %d open, %d bytes allocated a request, digest %x%n",
+                "%s: %.0f ns a request%s; %d beforehand; %d open, %d bytes allocated a request, digest %x%n",
                 phase,
                 allNs / requests,
                 passes,
+                foreseeingNs / requests,
                 oms.openOrders(),
                 allocated / requests,
                 host.digest());
+    }
+
+    private long timedForesee(DirectBuffer command) {
+        long startNs = System.nanoTime();
+        host.foresee(command);
+        return System.nanoTime() - startNs;
     }
 
     private long timedApply(DirectBuffer command) {

@@ -1,0 +1,92 @@
+package io.kestrel.oms;
+
+import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.PaddedCopy;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Submission;
+import java.util.Arrays;
+
+/** Requests of a gateway's batch, and after them at most one other item. */
+final class RequestRun extends Run {
+    final Incoming[] requests = new Incoming[MESSAGES];
+
+    /** Where the other item starts, or {@link #end} if there is none. */
+    int otherItem;
+
+    private final Venue venue;
+    private final Submission submission = new Submission();
+
+    RequestRun(Venue venue) {
+        super(RequestLookahead.MOST_LINES);
+        this.venue = venue;
+        Arrays.setAll(requests, unused -> new Incoming());
+    }
+
+    @Override
+    void decode(PaddedCopy batch) {
+        count = 0;
+        end = start;
+        while (true) {
+            otherItem = end = readUsualRequests(batch);
+            if (count == MESSAGES || end == batch.length()) {
+                return;
+            }
+            // An item that claims more than is left takes the rest of the batch with it.
+            end = Math.min(endOfItem(batch, otherItem), batch.length());
+            if (!readUnusualRequest(batch, otherItem)) {
+                return;
+            }
+            if (requests[count - 1].cancelsEverywhere()) {
+                // Its work must count before the next item is applied.
+                otherItem = end;
+                return;
+            }
+        }
+    }
+
+    /** Returns where the first item that it has not taken starts. */
+    private int readUsualRequests(PaddedCopy batch) {
+        byte[] bytes = batch.bytes();
+        int length = batch.length();
+        int at = end;
+        int size = count;
+        for (; size < MESSAGES && at < length; size++) {
+            int itemEnd = at + 1 + (bytes[at] & 0xFF);
+            if (itemEnd > length || !requests[size].readItem(bytes, at + 1, itemEnd)) {
+                break;
+            }
+            at = itemEnd;
+        }
+        count = size;
+        return at;
+    }
+
+    private boolean readUnusualRequest(PaddedCopy batch, int at) {
+        Reader item = batch.reader(at + 1, endOfItem(batch, at));
+        try {
+            submission.read(item);
+        } catch (MalformedException e) {
+            return false;
+        }
+        if (submission.kind != Submission.Kind.REQUEST || submission.session == 0 || isUnknown(submission, venue)) {
+            return false;
+        }
+        Incoming request = requests[count++];
+        request.set(submission.request);
+        request.end = item.position();
+        item = batch.reader(at + 1, endOfItem(batch, at));
+        request.session = item.varint();
+        request.start = item.position();
+        return true;
+    }
+
+    /** Whether the rules in force have no such request. */
+    static boolean isUnknown(Submission request, Venue venue) {
+        return request.request.action == Action.AMEND && !venue.hasRules2();
+    }
+
+    static int endOfItem(PaddedCopy batch, int at) {
+        return at + 1 + (batch.bytes()[at] & 0xFF);
+    }
+}
