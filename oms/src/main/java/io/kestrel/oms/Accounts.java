@@ -143,12 +143,12 @@ final class Accounts {
         ranges.set(at + 2, range.stride());
     }
 
-    boolean isPlaced(int account) {
-        if (slot(account) != Pool.NONE) {
+    boolean isPlaced(int accountId) {
+        if (slot(accountId) != Pool.NONE) {
             return true;
         }
         for (int at = 0; at < ranges.length() / RANGE_WORDS; at++) {
-            if (range(at).contains(account)) {
+            if (range(at).contains(accountId)) {
                 return true;
             }
         }
@@ -156,22 +156,22 @@ final class Accounts {
     }
 
     /** {@link Pool#NONE}, whose fields read as zero, unless the account is this group's and has been used. */
-    int slot(int account) {
-        return account >= 0 && account <= highestUsedAccount() ? slots.get(account) : Pool.NONE;
+    int slot(int accountId) {
+        return accountId >= 0 && accountId <= highestUsedAccount() ? slots.get(accountId) : Pool.NONE;
     }
 
     /** The slot of a placed account. */
-    int open(int account) {
-        int slot = slot(account);
+    int open(int accountId) {
+        int slot = slot(accountId);
         if (slot == Pool.NONE) {
             slot = hot.allocate();
             details.allocate();
-            setInt(slot, ID, account);
+            setInt(slot, ID, accountId);
             set(slot, LAST_REPORT, reportsStart.get(0));
-            slots.grow(account + 1);
-            slots.set(account, slot);
-            slots.addToDigest(account);
-            used.add(account);
+            slots.grow(accountId + 1);
+            slots.set(accountId, slot);
+            slots.addToDigest(accountId);
+            used.add(accountId);
         }
         return slot;
     }
@@ -194,25 +194,25 @@ final class Accounts {
     }
 
     /** Takes an address from {@link #edit}. */
-    long nextReport(long account) {
-        long number = Fields.getLong(account, LAST_REPORT) + 1;
-        hot.putLong(account, LAST_REPORT, number);
+    long nextReport(long accountAddress) {
+        long number = Fields.getLong(accountAddress, LAST_REPORT) + 1;
+        hot.putLong(accountAddress, LAST_REPORT, number);
         return number;
     }
 
     /** Takes an address from {@link #edit}. */
-    void countOrders(long account, int change) {
-        hot.putInt(account, OPEN_ORDERS, Fields.getInt(account, OPEN_ORDERS) + change);
+    void countOrders(long accountAddress, int change) {
+        hot.putInt(accountAddress, OPEN_ORDERS, Fields.getInt(accountAddress, OPEN_ORDERS) + change);
     }
 
     /** Takes an address from {@link #edit}. */
-    void setLastRequest(long account, long number) {
-        hot.putLong(account, LAST_REQUEST, number);
+    void setLastRequest(long accountAddress, long number) {
+        hot.putLong(accountAddress, LAST_REQUEST, number);
     }
 
     /** Where {@link #slot} will look. */
-    long lineOfSlot(int account) {
-        return slots.lineOf(account >= 0 && account <= highestUsedAccount() ? account : 0);
+    long lineOfSlot(int accountId) {
+        return slots.lineOf(accountId >= 0 && accountId <= highestUsedAccount() ? accountId : 0);
     }
 
     int getInt(int slot, int field) {
@@ -259,8 +259,8 @@ final class Accounts {
         return hasAny(view(slot), flag);
     }
 
-    static boolean hasAny(long account, int flags) {
-        return (Fields.getInt(account, FLAGS) & flags) != 0;
+    static boolean hasAny(long accountAddress, int flags) {
+        return (Fields.getInt(accountAddress, FLAGS) & flags) != 0;
     }
 
     void setFlag(int slot, int flag, boolean on) {

@@ -202,9 +202,9 @@ final class Administration {
         }
     }
 
-    private int slotOf(int account) {
-        refuseIf(!state.accounts.isPlaced(account), "account " + account + " is not in this group");
-        new Occupancy(state).requireRoomForAccount(account);
-        return state.accounts.open(account);
+    private int slotOf(int accountId) {
+        refuseIf(!state.accounts.isPlaced(accountId), "account " + accountId + " is not in this group");
+        new Occupancy(state).requireRoomForAccount(accountId);
+        return state.accounts.open(accountId);
     }
 }

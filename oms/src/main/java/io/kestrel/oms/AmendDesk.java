@@ -47,10 +47,11 @@ final class AmendDesk {
             // The second rules could leave a total too high for good.
             amends.onReduced(order);
         }
-        long record = orders.view(order);
-        boolean mayBeOpen = amends.totalAfterAll(record) > orders.filled(record);
-        request.totalBefore = mayBeOpen ? amends.totalAfterAll(record) : 0;
-        boolean onlyLowers = request.quantity <= request.totalBefore && request.price == amends.priceAfterAll(record);
+        long orderAddress = orders.view(order);
+        boolean mayBeOpen = amends.totalAfterAll(orderAddress) > orders.filled(orderAddress);
+        request.totalBefore = mayBeOpen ? amends.totalAfterAll(orderAddress) : 0;
+        boolean onlyLowers =
+                request.quantity <= request.totalBefore && request.price == amends.priceAfterAll(orderAddress);
         Outcome outcome = onlyLowers ? Outcome.ACCEPTED : asNewOrder(request, group, timeMs);
         boolean counts = mayBeOpen && !onlyLowers;
         if (outcome == Outcome.ACCEPTED && !counts) {
@@ -76,31 +77,31 @@ final class AmendDesk {
     }
 
     private Outcome addVersion(int order, Incoming request, boolean onlyLowers) {
-        long record = orders.view(order);
-        if (amends.countFor(record) >= Amends.MAX_FOR_ORDER) {
+        long orderAddress = orders.view(order);
+        if (amends.countFor(orderAddress) >= Amends.MAX_FOR_ORDER) {
             return Outcome.RATE_LIMITED;
         }
         // Reports state the fills' cost against the order's price, so its price times its total must fit.
         boolean overflows = Collateral.times(request.price, request.quantity) < 0;
-        if (overflows && !OpenOrders.buys(record) && request.price != amends.priceAfterAll(record)) {
+        if (overflows && !OpenOrders.buys(orderAddress) && request.price != amends.priceAfterAll(orderAddress)) {
             return Outcome.INVALID_PRICE;
         }
         long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);
         if (!state.capacities.admits(Capacity.PENDING_AMENDS, held, amends.count())) {
             return Outcome.OVERLOADED;
         }
-        long frozen = collateral.heldBy(record);
+        long frozen = collateral.heldBy(orderAddress);
         int amend = amends.add(order, request);
-        long needed = collateral.heldBy(record);
-        int holding = OpenOrders.holding(record);
+        long needed = collateral.heldBy(orderAddress);
+        int holding = OpenOrders.holding(orderAddress);
         // A buy's funds prove it only for the lots that are still open. One whose total has filled is only cancelled.
         boolean losesAverage = overflows
-                && OpenOrders.buys(record)
+                && OpenOrders.buys(orderAddress)
                 && !onlyLowers
-                && request.quantity > orders.filled(record)
+                && request.quantity > orders.filled(orderAddress)
                 && state.venue.hasRules3();
         if (needed < 0 || losesAverage || !state.holdings.freeze(holding, needed - frozen)) {
-            amends.remove(request.slot, record, amend);
+            amends.remove(request.slot, orderAddress, amend);
             boolean funded = needed >= 0 && needed - frozen <= state.holdings.available(holding);
             return funded ? Outcome.INVALID_PRICE : Outcome.INSUFFICIENT_FUNDS;
         }

@@ -40,19 +40,19 @@ final class Amends {
     }
 
     /** The total that an order, if it stays open, will have once matching has taken all that has been sent for it. */
-    long totalAfterAll(long order) {
-        return OpenOrders.has(order, OpenOrders.CHANGED)
-                ? changes.get(indexOf(order) + TOTAL_AFTER_ALL)
-                : orders.filled(order) + OpenOrders.open(order);
+    long totalAfterAll(long orderAddress) {
+        return OpenOrders.has(orderAddress, OpenOrders.CHANGED)
+                ? changes.get(indexOf(orderAddress) + TOTAL_AFTER_ALL)
+                : orders.filled(orderAddress) + OpenOrders.open(orderAddress);
     }
 
     /** Likewise its price. */
-    long priceAfterAll(long order) {
+    long priceAfterAll(long orderAddress) {
         int newest = Pool.NONE;
-        for (int amend = dearest(order); amend != Pool.NONE; amend = cheaper(amend)) {
+        for (int amend = dearest(orderAddress); amend != Pool.NONE; amend = cheaper(amend)) {
             newest = request(amend) > request(newest) ? amend : newest;
         }
-        return newest == Pool.NONE ? OpenOrders.price(order) : price(newest);
+        return newest == Pool.NONE ? OpenOrders.price(orderAddress) : price(newest);
     }
 
     void setTotalAfterAll(int order, long total) {
@@ -61,12 +61,12 @@ final class Amends {
     }
 
     private void track(int order) {
-        long record = orders.view(order);
-        if (!OpenOrders.has(record, OpenOrders.CHANGED)) {
-            long total = totalAfterAll(record);
+        long orderAddress = orders.view(order);
+        if (!OpenOrders.has(orderAddress, OpenOrders.CHANGED)) {
+            long total = totalAfterAll(orderAddress);
             changes.grow((orders.openTotals(order) + 1) * CHANGE_WORDS);
-            changes.set(indexOf(record) + TOTAL_AFTER_ALL, total);
-            changes.set(indexOf(record) + DEAREST, Pool.NONE);
+            changes.set(indexOf(orderAddress) + TOTAL_AFTER_ALL, total);
+            changes.set(indexOf(orderAddress) + DEAREST, Pool.NONE);
             orders.setFlag(order, OpenOrders.CHANGED);
         }
     }
@@ -74,9 +74,9 @@ final class Amends {
     /** Adds a version of an order, and returns it. */
     int add(int order, Incoming request) {
         track(order);
-        long record = orders.view(order);
+        long orderAddress = orders.view(order);
         int dearer = Pool.NONE;
-        int cheaper = dearest(record);
+        int cheaper = dearest(orderAddress);
         for (; price(cheaper) > request.price; cheaper = cheaper(cheaper)) {
             dearer = cheaper;
         }
@@ -85,33 +85,33 @@ final class Amends {
         pool.set(amend, PRICE, request.price);
         pool.set(amend, TOTAL, request.quantity);
         pool.set(amend, REQUEST, request.number);
-        link(record, dearer, amend);
+        link(orderAddress, dearer, amend);
         accounts.addExtra(request.slot, Accounts.PENDING_AMENDS, 1);
         return amend;
     }
 
-    void remove(int slot, long order, int amend) {
+    void remove(int slot, long orderAddress, int amend) {
         int dearer = Pool.NONE;
-        for (int at = dearest(order); at != amend; at = cheaper(at)) {
+        for (int at = dearest(orderAddress); at != amend; at = cheaper(at)) {
             dearer = at;
         }
-        link(order, dearer, cheaper(amend));
+        link(orderAddress, dearer, cheaper(amend));
         pool.free(amend);
         accounts.addExtra(slot, Accounts.PENDING_AMENDS, -1);
     }
 
     /** Call it before lots that have filled or been cancelled are taken off an order. */
-    void onTaken(int slot, long order, long lots) {
-        while (dearest(order) != Pool.NONE && lots == OpenOrders.open(order)) {
-            remove(slot, order, dearest(order));
+    void onTaken(int slot, long orderAddress, long lots) {
+        while (dearest(orderAddress) != Pool.NONE && lots == OpenOrders.open(orderAddress)) {
+            remove(slot, orderAddress, dearest(orderAddress));
         }
     }
 
     /** Call it after a reduction that leaves the order open. One that was sent under the first rules was not counted. */
     void onReduced(int order) {
-        long record = orders.view(order);
-        long total = orders.filled(record) + OpenOrders.open(record);
-        if (dearest(record) == Pool.NONE && totalAfterAll(record) > total) {
+        long orderAddress = orders.view(order);
+        long total = orders.filled(orderAddress) + OpenOrders.open(orderAddress);
+        if (dearest(orderAddress) == Pool.NONE && totalAfterAll(orderAddress) > total) {
             setTotalAfterAll(order, total);
         }
     }
@@ -121,40 +121,42 @@ final class Amends {
      * a fill. It does the same to the amends on their way, and to no later one once the totals say so.
      */
     void onShortfall(int order, long lots) {
-        long record = orders.view(order);
-        for (int amend = dearest(record); amend != Pool.NONE; amend = cheaper(amend)) {
+        long orderAddress = orders.view(order);
+        for (int amend = dearest(orderAddress); amend != Pool.NONE; amend = cheaper(amend)) {
             pool.set(amend, TOTAL, Math.max(0, total(amend) - lots));
         }
-        setTotalAfterAll(order, Math.max(0, totalAfterAll(record) - lots));
+        setTotalAfterAll(order, Math.max(0, totalAfterAll(orderAddress) - lots));
     }
 
-    private void link(long order, int dearer, int amend) {
+    private void link(long orderAddress, int dearer, int amend) {
         if (dearer == Pool.NONE) {
-            changes.set(indexOf(order) + DEAREST, amend);
+            changes.set(indexOf(orderAddress) + DEAREST, amend);
         } else {
             pool.set(dearer, CHEAPER, amend);
         }
     }
 
     /** The amend that the order's next "amended" answers, or {@link Pool#NONE}, whose fields read as zero. */
-    int oldest(long order) {
-        int oldest = dearest(order);
+    int oldest(long orderAddress) {
+        int oldest = dearest(orderAddress);
         for (int amend = oldest; amend != Pool.NONE; amend = cheaper(amend)) {
             oldest = request(amend) < request(oldest) ? amend : oldest;
         }
         return oldest;
     }
 
-    int countFor(long order) {
+    int countFor(long orderAddress) {
         int count = 0;
-        for (int amend = dearest(order); amend != Pool.NONE; amend = cheaper(amend)) {
+        for (int amend = dearest(orderAddress); amend != Pool.NONE; amend = cheaper(amend)) {
             count++;
         }
         return count;
     }
 
-    int dearest(long order) {
-        return OpenOrders.has(order, OpenOrders.CHANGED) ? (int) changes.get(indexOf(order) + DEAREST) : Pool.NONE;
+    int dearest(long orderAddress) {
+        return OpenOrders.has(orderAddress, OpenOrders.CHANGED)
+                ? (int) changes.get(indexOf(orderAddress) + DEAREST)
+                : Pool.NONE;
     }
 
     int cheaper(int amend) {
@@ -177,7 +179,7 @@ final class Amends {
         return pool.size();
     }
 
-    private static int indexOf(long order) {
-        return OpenOrders.totalsOf(order) * CHANGE_WORDS;
+    private static int indexOf(long orderAddress) {
+        return OpenOrders.totalsOf(orderAddress) * CHANGE_WORDS;
     }
 }

@@ -1,12 +1,8 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Instrument;
 import io.kestrel.state.Pool;
 
-/**
- * What orders must have frozen, in their instruments' own assets and units. A side is 1 for a buy and 0 for a sell, and
- * masks choose by it, because sides cannot be predicted.
- */
+/** What orders must have frozen, in their instruments' own assets and units. */
 final class Collateral {
     private final Venue venue;
     private final OpenOrders orders;
@@ -18,47 +14,61 @@ final class Collateral {
         amends = state.amends;
     }
 
-    /** The asset that an order of this side pays with. The instrument need not be listed. */
-    int asset(int instrument, int buys) {
-        int id = Math.min(instrument, Instrument.MAX_ID);
-        return (venue.quote(id) & -buys) | (venue.base(id) & ~-buys);
+    /** A buyer pays in the quote, and a seller in the base. The instrument need not be listed. */
+    int assetPaid(int instrument, boolean buys) {
+        return buys ? venue.quote(instrument) : venue.base(instrument);
     }
 
-    /** What lots at one price cost in that asset, or a negative number if it does not fit in 64 bits. */
-    long forLots(int instrument, int buys, long price, long lots) {
-        return times(times(1 + ((price - 1) & -buys), lots), unit(instrument, buys));
+    int assetReceived(int instrument, boolean buys) {
+        return assetPaid(instrument, !buys);
+    }
+
+    /** What an order pays for lots at a price, and so must freeze. Negative if that does not fit in 64 bits. */
+    long amountPaid(int instrument, boolean buys, long price, long lots) {
+        return buys
+                ? times(times(price, lots), venue.quoteUnits(instrument))
+                : times(lots, venue.baseUnits(instrument));
+    }
+
+    long amountReceived(int instrument, boolean buys, long price, long lots) {
+        return amountPaid(instrument, !buys, price, lots);
     }
 
     /** What the open order at this address must have frozen, or a negative number if that does not fit in 64 bits. */
-    long heldBy(long order) {
-        return held(order, orders.filled(order), OpenOrders.open(order));
+    long heldBy(long orderAddress) {
+        return held(orderAddress, orders.filled(orderAddress), OpenOrders.open(orderAddress));
     }
 
     /** What the order no longer needs once lots have left it, of which {@code filled} have traded. */
-    long freedBy(long order, long lots, long filled) {
-        if (amends.dearest(order) == Pool.NONE) {
-            return forLots(OpenOrders.instrument(order), OpenOrders.side(order), OpenOrders.price(order), lots);
+    long freedBy(long orderAddress, long lots, long filled) {
+        if (amends.dearest(orderAddress) == Pool.NONE) {
+            return amountPaid(
+                    OpenOrders.instrument(orderAddress),
+                    OpenOrders.buys(orderAddress),
+                    OpenOrders.price(orderAddress),
+                    lots);
         }
-        long open = OpenOrders.open(order) - lots;
-        return heldBy(order) - (open == 0 ? 0 : held(order, orders.filled(order) + filled, open));
+        long open = OpenOrders.open(orderAddress) - lots;
+        return heldBy(orderAddress) - (open == 0 ? 0 : held(orderAddress, orders.filled(orderAddress) + filled, open));
     }
 
     /**
      * The order's nth lot can trade under any version whose total is at least n, and is held at the highest price among
      * those. So the versions take turns from the dearest down, each paying for the lots beyond the totals before it.
      */
-    private long held(long order, long filled, long open) {
+    private long held(long orderAddress, long filled, long open) {
         long covered = filled;
         long sum = 0;
         boolean ownIsLeft = true;
-        for (int amend = amends.dearest(order); ownIsLeft || amend != Pool.NONE; ) {
-            boolean own = ownIsLeft && OpenOrders.price(order) >= amends.price(amend);
-            long price = own ? OpenOrders.price(order) : amends.price(amend);
+        for (int amend = amends.dearest(orderAddress); ownIsLeft || amend != Pool.NONE; ) {
+            boolean own = ownIsLeft && OpenOrders.price(orderAddress) >= amends.price(amend);
+            long price = own ? OpenOrders.price(orderAddress) : amends.price(amend);
             long total = own ? filled + open : amends.total(amend);
             if (total > covered) {
-                long cost = forLots(OpenOrders.instrument(order), OpenOrders.side(order), price, total - covered);
+                long cost = amountPaid(
+                        OpenOrders.instrument(orderAddress), OpenOrders.buys(orderAddress), price, total - covered);
                 sum += cost;
-                if ((cost | sum) < 0) {
+                if (cost < 0 || sum < 0) {
                     return -1;
                 }
                 covered = total;
@@ -67,10 +77,6 @@ final class Collateral {
             amend = own ? amend : amends.cheaper(amend);
         }
         return sum;
-    }
-
-    private long unit(int instrument, int buys) {
-        return (venue.quoteUnits(instrument) & -buys) | (venue.baseUnits(instrument) & ~-buys);
     }
 
     /** Negative if the product overflows, or if one factor is negative and the other positive. */

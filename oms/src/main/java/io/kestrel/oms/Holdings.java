@@ -122,21 +122,30 @@ final class Holdings {
      * that were spent on a matching group whose results lag can come back through another and be frozen again.
      */
     boolean freeze(int holding, long amount) {
-        long record = pool.view(holding);
-        if (getLong(record, AVAILABLE) < amount || getLong(record, FROZEN) > Long.MAX_VALUE - amount) {
+        long address = pool.view(holding);
+        if (getLong(address, AVAILABLE) < amount || getLong(address, FROZEN) > Long.MAX_VALUE - amount) {
             return false;
         }
-        unfreeze(holding, -amount, -amount);
+        change(holding, -amount, amount);
         return true;
     }
 
-    /** Takes {@code amount} out of what is frozen. Of that, {@code returned} is available again and the rest is spent. */
-    void unfreeze(int holding, long amount, long returned) {
-        long record = pool.edit(holding);
-        long available = getLong(record, AVAILABLE) + returned;
-        long frozen = getLong(record, FROZEN) - amount;
-        pool.putLong(record, AVAILABLE, available);
-        pool.putLong(record, FROZEN, frozen);
+    /** Makes a frozen amount available again. */
+    void unfreeze(int holding, long amount) {
+        change(holding, amount, -amount);
+    }
+
+    /** Pays out of an amount that was frozen. The rest of that amount is available again. */
+    void pay(int holding, long paid, long outOfFrozen) {
+        change(holding, outOfFrozen - paid, -outOfFrozen);
+    }
+
+    private void change(int holding, long availableBy, long frozenBy) {
+        long address = pool.edit(holding);
+        long available = getLong(address, AVAILABLE) + availableBy;
+        long frozen = getLong(address, FROZEN) + frozenBy;
+        pool.putLong(address, AVAILABLE, available);
+        pool.putLong(address, FROZEN, frozen);
         pool.addToDigest((available + holding) * 31 + frozen);
     }
 

@@ -24,10 +24,10 @@ final class IdleRequests {
         orders = state.orders;
     }
 
-    Outcome admitCancel(long account, Incoming request, int group, long timeMs) {
-        boolean usual = getInt(account, Accounts.OPEN_ORDERS) != 0
-                && !Accounts.hasAny(account, Accounts.STOPPED)
-                && !state.limits.mayApplyTo(account)
+    Outcome admitCancel(long accountAddress, Incoming request, int group, long timeMs) {
+        boolean usual = getInt(accountAddress, Accounts.OPEN_ORDERS) != 0
+                && !Accounts.hasAny(accountAddress, Accounts.STOPPED)
+                && !state.limits.mayApplyTo(accountAddress)
                 && state.sent.waiting(group) < state.capacities.of(Capacity.WAITING_REQUESTS);
         if (usual) {
             return Outcome.ACCEPTED;

@@ -22,6 +22,25 @@ final class Incoming extends FlatRequest {
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 
+    /** Whether it is a new order or a replace. */
+    boolean isOrder() {
+        return entersOrder() != 0;
+    }
+
+    boolean isBuy() {
+        return buys() != 0;
+    }
+
+    // What an action does not use is zero, and what it uses must be at least one.
+
+    boolean hasInvalidPrice() {
+        return price < hasPrice();
+    }
+
+    boolean hasInvalidQuantity() {
+        return quantity < hasQuantity();
+    }
+
     boolean cancelsEverywhere() {
         return action() == CANCEL_ALL && instrument == 0;
     }

@@ -18,8 +18,8 @@ record Limits(Accounts accounts, Venue venue) {
     }
 
     /** False if the account at this address certainly has none. */
-    boolean mayApplyTo(long account) {
-        return Accounts.hasAny(account, Accounts.OWN_LIMITS)
+    boolean mayApplyTo(long accountAddress) {
+        return Accounts.hasAny(accountAddress, Accounts.OWN_LIMITS)
                 || (venue.get(Venue.RATE_LIMIT) | venue.get(Venue.ORDER_LIMIT)) != 0;
     }
 

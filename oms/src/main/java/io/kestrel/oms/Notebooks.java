@@ -65,8 +65,8 @@ final class Notebooks {
     }
 
     /** Stores all of the notes or none. Returns why not, or empty. */
-    String store(int account, long token, List<Note> changes) {
-        int slot = accounts.slot(account);
+    String store(int accountId, long token, List<Note> changes) {
+        int slot = accounts.slot(accountId);
         if (accounts.get(slot, Accounts.SESSION) == 0 || accounts.detail(slot, Accounts.TOKEN) != token) {
             return "the session has ended";
         }
@@ -128,8 +128,8 @@ final class Notebooks {
     }
 
     /** The notes after this key, or from the first if it is zero. An empty page is the end. */
-    List<Note> page(int account, long afterKey) {
-        int slot = accounts.slot(account);
+    List<Note> page(int accountId, long afterKey) {
+        int slot = accounts.slot(accountId);
         long row =
                 afterKey == 0 ? books.get(books.find(slot, 0), NEWEST) : notes.get(notes.find(slot, afterKey), OLDER);
         List<Note> page = new ArrayList<>();
@@ -141,8 +141,8 @@ final class Notebooks {
     }
 
     /** The account's last request when the last session that wrote notes was over. Later ones are another client's. */
-    long writersLastRequest(int account) {
-        return books.get(books.find(accounts.slot(account), 0), WRITERS_LAST_REQUEST);
+    long writersLastRequest(int accountId) {
+        return books.get(books.find(accounts.slot(accountId), 0), WRITERS_LAST_REQUEST);
     }
 
     private static long cost(long length) {

@@ -54,8 +54,8 @@ record Occupancy(OmsState state) {
         require(Capacity.HOLDINGS, added.size());
     }
 
-    void requireRoomForAccount(int account) {
-        require(Capacity.ACCOUNTS, state.accounts.slot(account) == Pool.NONE ? 1 : 0);
+    void requireRoomForAccount(int accountId) {
+        require(Capacity.ACCOUNTS, state.accounts.slot(accountId) == Pool.NONE ? 1 : 0);
     }
 
     private void require(Capacity table, long rows) {

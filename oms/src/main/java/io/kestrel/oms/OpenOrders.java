@@ -54,18 +54,18 @@ final class OpenOrders {
     }
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
-    void add(int slot, long account, Incoming request, int holding) {
+    void add(int slot, long accountAddress, Incoming request, int holding) {
         int order = pool.allocateUncleared();
-        int page = pages.add(slot, getInt(account, Accounts.NEWEST_PAGE), request.number, order);
-        long record = pool.edit(order);
+        int page = pages.add(slot, getInt(accountAddress, Accounts.NEWEST_PAGE), request.number, order);
+        long orderAddress = pool.edit(order);
         int place = OrderPages.placeOf(request.number);
-        pool.putInt(record, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | request.buys());
-        pool.putInt(record, PAGE, page);
-        pool.putInt(record, HOLDING, holding);
-        pool.putInt(record, TOTALS, Pool.NONE);
-        pool.putLong(record, PRICE, request.price);
-        pool.putLong(record, OPEN, request.quantity);
-        accounts.countOrders(account, 1);
+        pool.putInt(orderAddress, BITS, request.instrument << INSTRUMENT_SHIFT | place << PLACE_SHIFT | request.buys());
+        pool.putInt(orderAddress, PAGE, page);
+        pool.putInt(orderAddress, HOLDING, holding);
+        pool.putInt(orderAddress, TOTALS, Pool.NONE);
+        pool.putLong(orderAddress, PRICE, request.price);
+        pool.putLong(orderAddress, OPEN, request.quantity);
+        accounts.countOrders(accountAddress, 1);
     }
 
     /** The order, or {@link Pool#NONE}, whose fields read as zero. See {@link OrderPages#find}. */
@@ -84,15 +84,15 @@ final class OpenOrders {
     }
 
     /** Takes lots off an order, and forgets it if none are left. */
-    void take(long account, int order, long lots) {
-        long record = pool.edit(order);
-        long open = open(record) - lots;
-        pool.putLong(record, OPEN, open);
+    void take(long accountAddress, int order, long lots) {
+        long orderAddress = pool.edit(order);
+        long open = open(orderAddress) - lots;
+        pool.putLong(orderAddress, OPEN, open);
         if (open == 0) {
-            pages.remove(getInt(record, PAGE), place(record));
-            accounts.countOrders(account, -1);
-            if (getInt(record, TOTALS) != Pool.NONE) {
-                totals.free(getInt(record, TOTALS));
+            pages.remove(getInt(orderAddress, PAGE), place(orderAddress));
+            accounts.countOrders(accountAddress, -1);
+            if (getInt(orderAddress, TOTALS) != Pool.NONE) {
+                totals.free(getInt(orderAddress, TOTALS));
             }
             pool.free(order);
         }
@@ -100,28 +100,30 @@ final class OpenOrders {
 
     /** Counts a fill. A sell's proceeds are bounded fill by fill but not in sum, so the improvement saturates. */
     void countFill(int order, long lots, long improvement) {
-        long record = pool.edit(order);
-        long filled = filled(record) + lots;
-        long before = improvement(record);
+        long orderAddress = pool.edit(order);
+        long filled = filled(orderAddress) + lots;
+        long before = improvement(orderAddress);
         long sum = before + improvement;
-        if (getInt(record, TOTALS) == Pool.NONE) {
-            pool.putInt(record, TOTALS, totals.allocateUncleared());
+        if (getInt(orderAddress, TOTALS) == Pool.NONE) {
+            pool.putInt(orderAddress, TOTALS, totals.allocateUncleared());
         }
-        long sums = totals.edit(getInt(record, TOTALS));
+        long sums = totals.edit(getInt(orderAddress, TOTALS));
         totals.putLong(sums, FILLED, filled);
         totals.putLong(sums, IMPROVEMENT, sum < before ? Long.MAX_VALUE : sum);
     }
 
     /** Gives an order that has {@link #openTotals} its amended terms. Its average price stays as it was. */
     void amend(int order, long price, long open) {
-        long record = pool.edit(order);
-        if (filled(record) != 0 && improvement(record) != Long.MAX_VALUE) {
-            long better = buys(record) ? price - price(record) : price(record) - price;
+        long orderAddress = pool.edit(order);
+        if (filled(orderAddress) != 0 && improvement(orderAddress) != Long.MAX_VALUE) {
+            long better = buys(orderAddress) ? price - price(orderAddress) : price(orderAddress) - price;
             totals.putLong(
-                    totals.edit(totalsOf(record)), IMPROVEMENT, plus(improvement(record), better, filled(record)));
+                    totals.edit(totalsOf(orderAddress)),
+                    IMPROVEMENT,
+                    plus(improvement(orderAddress), better, filled(orderAddress)));
         }
-        pool.putLong(record, PRICE, price);
-        pool.putLong(record, OPEN, open);
+        pool.putLong(orderAddress, PRICE, price);
+        pool.putLong(orderAddress, OPEN, open);
     }
 
     private static long plus(long improvement, long ticks, long lots) {
@@ -143,17 +145,17 @@ final class OpenOrders {
         return totalsOf(view(order));
     }
 
-    static int totalsOf(long record) {
-        return getInt(record, TOTALS);
+    static int totalsOf(long orderAddress) {
+        return getInt(orderAddress, TOTALS);
     }
 
-    static boolean has(long record, int flag) {
-        return (getInt(record, BITS) & flag) != 0;
+    static boolean has(long orderAddress, int flag) {
+        return (getInt(orderAddress, BITS) & flag) != 0;
     }
 
     void setFlag(int order, int flag) {
-        long record = pool.edit(order);
-        pool.putInt(record, BITS, getInt(record, BITS) | flag);
+        long orderAddress = pool.edit(order);
+        pool.putInt(orderAddress, BITS, getInt(orderAddress, BITS) | flag);
     }
 
     /** The open order that a request names on its instrument, or {@link Pool#NONE}. */
@@ -170,49 +172,44 @@ final class OpenOrders {
         return getInt(pool.peek(order), PAGE) != Pool.NONE;
     }
 
-    static int instrument(long record) {
-        return getInt(record, BITS) >>> INSTRUMENT_SHIFT & INSTRUMENT_MASK;
+    static int instrument(long orderAddress) {
+        return getInt(orderAddress, BITS) >>> INSTRUMENT_SHIFT & INSTRUMENT_MASK;
     }
 
-    static boolean buys(long record) {
-        return (getInt(record, BITS) & 1) != 0;
+    static boolean buys(long orderAddress) {
+        return (getInt(orderAddress, BITS) & 1) != 0;
     }
 
-    /** One for a buy, and zero for a sell. */
-    static int side(long record) {
-        return getInt(record, BITS) & 1;
+    private static int place(long orderAddress) {
+        return getInt(orderAddress, BITS) >>> PLACE_SHIFT & PLACE_MASK;
     }
 
-    private static int place(long record) {
-        return getInt(record, BITS) >>> PLACE_SHIFT & PLACE_MASK;
+    static long price(long orderAddress) {
+        return getLong(orderAddress, PRICE);
     }
 
-    static long price(long record) {
-        return getLong(record, PRICE);
+    static long open(long orderAddress) {
+        return getLong(orderAddress, OPEN);
     }
 
-    static long open(long record) {
-        return getLong(record, OPEN);
+    static int holding(long orderAddress) {
+        return getInt(orderAddress, HOLDING);
     }
 
-    static int holding(long record) {
-        return getInt(record, HOLDING);
+    long request(long orderAddress) {
+        return pages.request(getInt(orderAddress, PAGE), place(orderAddress));
     }
 
-    long request(long record) {
-        return pages.request(getInt(record, PAGE), place(record));
+    long lineOfTotals(long orderAddress) {
+        return totals.view(getInt(orderAddress, TOTALS));
     }
 
-    long lineOfTotals(long record) {
-        return totals.view(getInt(record, TOTALS));
+    long filled(long orderAddress) {
+        return totals.get(getInt(orderAddress, TOTALS), FILLED);
     }
 
-    long filled(long record) {
-        return totals.get(getInt(record, TOTALS), FILLED);
-    }
-
-    long improvement(long record) {
-        return totals.get(getInt(record, TOTALS), IMPROVEMENT);
+    long improvement(long orderAddress) {
+        return totals.get(getInt(orderAddress, TOTALS), IMPROVEMENT);
     }
 
     int count() {

@@ -62,17 +62,17 @@ final class OrderPages {
     /** Enters an order whose request is above all of the account's others, and returns its page. */
     int add(int slot, int newest, long request, int order) {
         int page = covers(newest, slot, request) ? newest : append(slot, newest, request);
-        long record = pool.edit(page);
-        pool.putInt(record, ORDERS + placeOf(request), order);
-        pool.putInt(record, COUNT, getInt(record, COUNT) + 1);
+        long pageAddress = pool.edit(page);
+        pool.putInt(pageAddress, ORDERS + placeOf(request), order);
+        pool.putInt(pageAddress, COUNT, getInt(pageAddress, COUNT) + 1);
         return page;
     }
 
     private int append(int slot, int newest, long request) {
         int page = pool.allocate();
-        long record = pool.edit(page);
-        pool.putLong(record, ORDINAL, ordinalOf(request));
-        pool.putInt(record, SLOT, slot);
+        long pageAddress = pool.edit(page);
+        pool.putLong(pageAddress, ORDINAL, ordinalOf(request));
+        pool.putInt(pageAddress, SLOT, slot);
         link(slot, newest, page);
         accounts.setInt(slot, Accounts.NEWEST_PAGE, page);
         index.add(hash(slot, request), page);
@@ -84,23 +84,23 @@ final class OrderPages {
     }
 
     void remove(int page, int place) {
-        long record = pool.edit(page);
-        int count = getInt(record, COUNT) - 1;
-        pool.putInt(record, ORDERS + place, Pool.NONE);
-        pool.putInt(record, COUNT, count);
+        long pageAddress = pool.edit(page);
+        int count = getInt(pageAddress, COUNT) - 1;
+        pool.putInt(pageAddress, ORDERS + place, Pool.NONE);
+        pool.putInt(pageAddress, COUNT, count);
         // One branch for "empty and not the newest", because neither half can be predicted.
-        if (((count - 1) & -getInt(record, NEWER)) < 0) {
+        if (((count - 1) & -getInt(pageAddress, NEWER)) < 0) {
             drop(page);
         }
     }
 
     private void drop(int page) {
-        long record = pool.edit(page);
-        int slot = getInt(record, SLOT);
-        joinGaps(slot, getInt(record, OLDER), page, getInt(record, NEWER));
-        link(slot, getInt(record, OLDER), getInt(record, NEWER));
-        index.remove(HashIndex.hash(slot, getLong(record, ORDINAL)), page);
-        pool.putInt(record, SLOT, Pool.NONE);
+        long pageAddress = pool.edit(page);
+        int slot = getInt(pageAddress, SLOT);
+        joinGaps(slot, getInt(pageAddress, OLDER), page, getInt(pageAddress, NEWER));
+        link(slot, getInt(pageAddress, OLDER), getInt(pageAddress, NEWER));
+        index.remove(HashIndex.hash(slot, getLong(pageAddress, ORDINAL)), page);
+        pool.putInt(pageAddress, SLOT, Pool.NONE);
         pool.free(page);
     }
 
@@ -187,8 +187,8 @@ final class OrderPages {
 
     /** Zero if the page covers the request. */
     long misfit(int page, int slot, long request) {
-        long record = pool.peek(page);
-        return (getLong(record, ORDINAL) ^ ordinalOf(request)) | (getInt(record, SLOT) ^ slot);
+        long pageAddress = pool.peek(page);
+        return (getLong(pageAddress, ORDINAL) ^ ordinalOf(request)) | (getInt(pageAddress, SLOT) ^ slot);
     }
 
     private void link(int slot, int older, int newer) {

@@ -82,8 +82,8 @@ final class Queries {
         return venue();
     }
 
-    private OmsReply unknown(int account) {
-        return new OmsReply.Failed("account " + account + " is not in order-management group " + group);
+    private OmsReply unknown(int accountId) {
+        return new OmsReply.Failed("account " + accountId + " is not in order-management group " + group);
     }
 
     private OmsReply venue() {
@@ -132,11 +132,11 @@ final class Queries {
                 page.length == PAGE_ITEMS && used.hasAfter(page[PAGE_ITEMS - 1]));
     }
 
-    private OmsReply.Account account(int account) {
+    private OmsReply.Account account(int accountId) {
         Accounts accounts = state.accounts;
-        int slot = accounts.slot(account);
+        int slot = accounts.slot(accountId);
         return new OmsReply.Account(
-                account,
+                accountId,
                 accounts.get(slot, Accounts.LAST_REQUEST),
                 accounts.get(slot, Accounts.LAST_REPORT),
                 accounts.getInt(slot, Accounts.OPEN_ORDERS),
@@ -151,21 +151,21 @@ final class Queries {
         List<Balance> page = new ArrayList<>();
         int looks = 0;
         var accounts = state.accounts.used.after(Math.max(get.account(), 0) - 1).iterator();
-        for (int account; accounts.hasNext() && (account = accounts.nextInt()) <= get.lastAccount(); ) {
-            int slot = state.accounts.slot(account);
-            int afterAsset = account == get.account() ? Math.max(get.afterAsset(), -1) : -1;
+        for (int accountId; accounts.hasNext() && (accountId = accounts.nextInt()) <= get.lastAccount(); ) {
+            int slot = state.accounts.slot(accountId);
+            int afterAsset = accountId == get.account() ? Math.max(get.afterAsset(), -1) : -1;
             if (looks++ >= PAGE_LOOKS) {
-                return balances(page, true, account, afterAsset);
+                return balances(page, true, accountId, afterAsset);
             }
             for (var assets = possibleAssets(slot, afterAsset).iterator(); assets.hasNext(); looks++) {
                 int asset = assets.nextInt();
                 if (page.size() == PAGE_ITEMS || looks >= PAGE_LOOKS) {
-                    return balances(page, true, account, asset - 1);
+                    return balances(page, true, accountId, asset - 1);
                 }
                 int holding = state.holdings.find(slot, asset);
                 if (holding != Pool.NONE) {
                     page.add(new Balance(
-                            account, asset, state.holdings.available(holding), state.holdings.frozen(holding)));
+                            accountId, asset, state.holdings.available(holding), state.holdings.frozen(holding)));
                 }
             }
         }
@@ -238,14 +238,14 @@ final class Queries {
 
     private Order describe(int order) {
         OpenOrders orders = state.orders;
-        long record = orders.view(order);
+        long orderAddress = orders.view(order);
         return new Order(
-                orders.request(record),
-                OpenOrders.instrument(record),
-                OpenOrders.buys(record),
-                OpenOrders.price(record),
-                OpenOrders.open(record),
-                orders.filled(record),
-                orders.improvement(record));
+                orders.request(orderAddress),
+                OpenOrders.instrument(orderAddress),
+                OpenOrders.buys(orderAddress),
+                OpenOrders.price(orderAddress),
+                OpenOrders.open(orderAddress),
+                orders.filled(orderAddress),
+                orders.improvement(orderAddress));
     }
 }

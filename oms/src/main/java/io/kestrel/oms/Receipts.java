@@ -116,10 +116,10 @@ final class Receipts {
         }
         lines.fetch();
         for (int at = 0; at < length; at++) {
-            long account = state.accounts.view(SentRequests.slot(run, at));
+            long accountAddress = state.accounts.view(SentRequests.slot(run, at));
             long answer = ResendWindows.accepted(group, firstSequence + at);
             if (!SentRequests.isPart(run, at)) {
-                state.windows.correct(account, SentRequests.number(run, at), answer);
+                state.windows.correct(accountAddress, SentRequests.number(run, at), answer);
             }
         }
     }
@@ -142,9 +142,9 @@ final class Receipts {
     /** A request that went out in parts is accepted with the last of them to be acknowledged. */
     private void onPart(int slot, long number, int group, long sequence) {
         if (state.sent.answerPart(slot, number)) {
-            long account = state.accounts.edit(slot);
-            state.windows.correct(account, number, ResendWindows.accepted(group, sequence));
-            reporter.accepted(account, number, group, sequence, timeMs);
+            long accountAddress = state.accounts.edit(slot);
+            state.windows.correct(accountAddress, number, ResendWindows.accepted(group, sequence));
+            reporter.accepted(accountAddress, number, group, sequence, timeMs);
         }
     }
 }

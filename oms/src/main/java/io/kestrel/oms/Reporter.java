@@ -43,62 +43,62 @@ final class Reporter {
         return outbox.lastId();
     }
 
-    void accepted(long account, long request, int group, long sequence, long timeMs) {
+    void accepted(long accountAddress, long request, int group, long sequence, long timeMs) {
         accepted.group = group;
         accepted.sequence = sequence;
-        sendNumbered(accepted, account, request, timeMs);
+        sendNumbered(accepted, accountAddress, request, timeMs);
     }
 
-    void refused(long account, long request, Outcome outcome, long timeMs) {
+    void refused(long accountAddress, long request, Outcome outcome, long timeMs) {
         other.kind = Kind.REFUSED;
         other.outcome = outcome;
-        sendNumbered(other, account, request, venue.hasRules2() ? timeMs : 0);
+        sendNumbered(other, accountAddress, request, venue.hasRules2() ? timeMs : 0);
     }
 
     /** Called once the order, an address, has counted the fill, but before the lots are taken off. */
-    void filled(long account, long order, FlatResult fill, boolean maker, int group, long resultId) {
-        describe(order, fill.quantity, filled);
+    void filled(long accountAddress, long orderAddress, FlatResult fill, boolean maker, int group, long resultId) {
+        describe(orderAddress, fill.quantity, filled);
         filled.price = fill.price;
         filled.maker = maker;
         filled.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
         filled.group = group;
         filled.resultId = resultId;
-        sendNumbered(filled, account, maker ? fill.makerRequest : fill.request, fill.timeMs);
+        sendNumbered(filled, accountAddress, maker ? fill.makerRequest : fill.request, fill.timeMs);
     }
 
     /** Called before the lots are taken off. */
-    void released(long account, long order, FlatResult result, long cause) {
+    void released(long accountAddress, long orderAddress, FlatResult result, long cause) {
         Report report = result.kind == FlatResult.CANCELLED ? cancelled : reduced;
-        describe(order, result.quantity, report);
+        describe(orderAddress, result.quantity, report);
         report.cause = cause;
-        sendNumbered(report, account, result.request, result.timeMs);
+        sendNumbered(report, accountAddress, result.request, result.timeMs);
     }
 
     /** Called once the order has its new terms. */
-    void amended(long account, long order, FlatResult result, long cause) {
-        describe(order, 0, amended);
+    void amended(long accountAddress, long orderAddress, FlatResult result, long cause) {
+        describe(orderAddress, 0, amended);
         amended.quantity = result.quantity;
         amended.cause = cause;
-        sendNumbered(amended, account, result.request, result.timeMs);
+        sendNumbered(amended, accountAddress, result.request, result.timeMs);
     }
 
-    void missed(long account, FlatResult result) {
+    void missed(long accountAddress, FlatResult result) {
         missed.instrument = result.instrument;
-        sendNumbered(missed, account, result.request, result.timeMs);
+        sendNumbered(missed, accountAddress, result.request, result.timeMs);
     }
 
-    void resent(long account, long request, long answer) {
+    void resent(long accountAddress, long request, long answer) {
         other.request = request;
         other.outcome = ResendWindows.outcome(answer);
         other.group = ResendWindows.group(answer);
         other.sequence = ResendWindows.sequence(answer);
-        sendToSession(Kind.RESENT, account);
+        sendToSession(Kind.RESENT, accountAddress);
     }
 
-    void misnumbered(long account, long request, Outcome error) {
+    void misnumbered(long accountAddress, long request, Outcome error) {
         other.request = request;
         other.outcome = error;
-        sendToSession(Kind.MISNUMBERED, account);
+        sendToSession(Kind.MISNUMBERED, accountAddress);
     }
 
     void loggedIn(int slot) {
@@ -116,29 +116,29 @@ final class Reporter {
         send(other);
     }
 
-    private void describe(long order, long lots, Report into) {
-        into.instrument = OpenOrders.instrument(order);
-        into.buy = OpenOrders.buys(order);
-        into.orderPrice = OpenOrders.price(order);
+    private void describe(long orderAddress, long lots, Report into) {
+        into.instrument = OpenOrders.instrument(orderAddress);
+        into.buy = OpenOrders.buys(orderAddress);
+        into.orderPrice = OpenOrders.price(orderAddress);
         into.quantity = lots;
-        into.open = OpenOrders.open(order) - lots;
-        into.filled = orders.filled(order);
-        into.improvement = orders.improvement(order);
+        into.open = OpenOrders.open(orderAddress) - lots;
+        into.filled = orders.filled(orderAddress);
+        into.improvement = orders.improvement(orderAddress);
     }
 
-    private void sendNumbered(Report report, long account, long request, long timeMs) {
+    private void sendNumbered(Report report, long accountAddress, long request, long timeMs) {
         report.timeMs = timeMs;
-        report.account = getInt(account, Accounts.ID);
-        report.number = accounts.nextReport(account);
+        report.account = getInt(accountAddress, Accounts.ID);
+        report.number = accounts.nextReport(accountAddress);
         report.request = request;
         send(report);
     }
 
-    private void sendToSession(Kind kind, long account) {
+    private void sendToSession(Kind kind, long accountAddress) {
         other.kind = kind;
-        other.account = getInt(account, Accounts.ID);
-        other.session = getLong(account, Accounts.SESSION);
-        other.lastRequest = getLong(account, Accounts.LAST_REQUEST);
+        other.account = getInt(accountAddress, Accounts.ID);
+        other.session = getLong(accountAddress, Accounts.SESSION);
+        other.lastRequest = getLong(accountAddress, Accounts.LAST_REQUEST);
         send(other);
     }
 

@@ -52,42 +52,42 @@ final class RequestDesk {
     }
 
     private void onRequest(Incoming request, byte[] batch, long timeMs) {
-        long account = accounts.edit(request.slot);
-        if (getLong(account, Accounts.SESSION) != request.session) {
+        long accountAddress = accounts.edit(request.slot);
+        if (getLong(accountAddress, Accounts.SESSION) != request.session) {
             return;
         }
-        if (request.number != getLong(account, Accounts.LAST_REQUEST) + 1) {
-            onOtherNumber(account, request);
+        if (request.number != getLong(accountAddress, Accounts.LAST_REQUEST) + 1) {
+            onOtherNumber(accountAddress, request);
             return;
         }
-        accounts.setLastRequest(account, request.number);
+        accounts.setLastRequest(accountAddress, request.number);
         int group = venue.matchingGroup(request.instrument);
         Outcome outcome = screen(request, group);
         if (outcome == Outcome.ACCEPTED) {
-            outcome = request.entersOrder() != 0
-                    ? enterOrder(account, request, timeMs)
-                    : changeOrders(account, request, group, timeMs);
+            outcome = request.isOrder()
+                    ? enterOrder(accountAddress, request, timeMs)
+                    : changeOrders(accountAddress, request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
             long place = matching.forward(group, request, batch);
-            windows.record(account, request, ResendWindows.foreseen(group, place));
+            windows.record(accountAddress, request, ResendWindows.foreseen(group, place));
         } else if (request.cancelsEverywhere() && venue.hasRules2()) {
-            cancelEverywhere(account, request, timeMs);
+            cancelEverywhere(accountAddress, request, timeMs);
         } else {
-            refuse(account, request, outcome, timeMs);
+            refuse(accountAddress, request, outcome, timeMs);
         }
     }
 
-    private void refuse(long account, Incoming request, Outcome outcome, long timeMs) {
-        windows.record(account, request, ResendWindows.refused(outcome));
-        reporter.refused(account, request.number, outcome, timeMs);
+    private void refuse(long accountAddress, Incoming request, Outcome outcome, long timeMs) {
+        windows.record(accountAddress, request, ResendWindows.refused(outcome));
+        reporter.refused(accountAddress, request.number, outcome, timeMs);
     }
 
-    private Outcome changeOrders(long account, Incoming request, int group, long timeMs) {
+    private Outcome changeOrders(long accountAddress, Incoming request, int group, long timeMs) {
         if (!venue.hasRules2()) {
             return Outcome.ACCEPTED;
         } else if (request.action() == Incoming.CANCEL) {
-            return idle.admitCancel(account, request, group, timeMs);
+            return idle.admitCancel(accountAddress, request, group, timeMs);
         } else if (request.action() == Incoming.REDUCE) {
             return amends.onReduce(request, group, timeMs);
         } else if (request.action() == Incoming.AMEND) {
@@ -97,7 +97,7 @@ final class RequestDesk {
     }
 
     /** No one instrument's state stops it, because an answer of "accepted" must leave no order behind. */
-    private void cancelEverywhere(long account, Incoming request, long timeMs) {
+    private void cancelEverywhere(long accountAddress, Incoming request, long timeMs) {
         List<Integer> groups = venue.matchingGroups();
         List<Integer> awaited = venue.hasRules3() ? matching.stillCancelling(request.slot, groups) : List.of();
         Outcome outcome = Outcome.ACCEPTED;
@@ -113,9 +113,9 @@ final class RequestDesk {
         }
         if (outcome == Outcome.ACCEPTED) {
             matching.cancelEverywhere(request, awaited, groups.get(0));
-            windows.record(account, request, ResendWindows.PENDING);
+            windows.record(accountAddress, request, ResendWindows.PENDING);
         } else {
-            refuse(account, request, outcome, timeMs);
+            refuse(accountAddress, request, outcome, timeMs);
         }
     }
 
@@ -125,15 +125,15 @@ final class RequestDesk {
                 || sent.waiting(group) >= 2 * capacities.of(Capacity.WAITING_REQUESTS);
     }
 
-    private void onOtherNumber(long account, Incoming request) {
-        if (request.number > getLong(account, Accounts.LAST_REQUEST)) {
-            reporter.misnumbered(account, request.number, Outcome.SKIPS_AHEAD);
-        } else if (!ResendWindows.holds(account, request.number)) {
-            reporter.misnumbered(account, request.number, Outcome.TOO_OLD);
-        } else if (!windows.hasSameContent(account, request)) {
-            reporter.misnumbered(account, request.number, Outcome.OTHER_CONTENT);
-        } else if (windows.answer(account, request.number) != ResendWindows.PENDING) {
-            reporter.resent(account, request.number, windows.answer(account, request.number));
+    private void onOtherNumber(long accountAddress, Incoming request) {
+        if (request.number > getLong(accountAddress, Accounts.LAST_REQUEST)) {
+            reporter.misnumbered(accountAddress, request.number, Outcome.SKIPS_AHEAD);
+        } else if (!ResendWindows.holds(accountAddress, request.number)) {
+            reporter.misnumbered(accountAddress, request.number, Outcome.TOO_OLD);
+        } else if (!windows.hasSameContent(accountAddress, request)) {
+            reporter.misnumbered(accountAddress, request.number, Outcome.OTHER_CONTENT);
+        } else if (windows.answer(accountAddress, request.number) != ResendWindows.PENDING) {
+            reporter.resent(accountAddress, request.number, windows.answer(accountAddress, request.number));
         }
     }
 
@@ -142,11 +142,10 @@ final class RequestDesk {
         if (group == 0) {
             return Outcome.UNKNOWN_INSTRUMENT;
         }
-        // What an action does not use is zero, and what it uses must be at least one.
-        if (request.price < request.hasPrice()) {
+        if (request.hasInvalidPrice()) {
             return Outcome.INVALID_PRICE;
         }
-        if (request.quantity < request.hasQuantity()) {
+        if (request.hasInvalidQuantity()) {
             return Outcome.INVALID_QUANTITY;
         }
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
@@ -163,7 +162,7 @@ final class RequestDesk {
         if (venue.effectivePressure(group) == Pressure.FULL || queued) {
             return Outcome.OVERLOADED;
         }
-        return request.entersOrder() != 0 && isCancelOnly(venue, request.instrument, group)
+        return request.isOrder() && isCancelOnly(venue, request.instrument, group)
                 ? Outcome.CANCEL_ONLY
                 : Outcome.ACCEPTED;
     }
@@ -173,12 +172,12 @@ final class RequestDesk {
                 || venue.effectivePressure(group) == Pressure.CANCEL_ONLY;
     }
 
-    private Outcome enterOrder(long account, Incoming request, long timeMs) {
+    private Outcome enterOrder(long accountAddress, Incoming request, long timeMs) {
         int slot = request.slot;
-        if (Accounts.hasAny(account, Accounts.STOPPED)) {
+        if (Accounts.hasAny(accountAddress, Accounts.STOPPED)) {
             return Outcome.ACCOUNT_STOPPED;
         }
-        boolean limited = limits.mayApplyTo(account);
+        boolean limited = limits.mayApplyTo(accountAddress);
         // A replace leaves as many orders as it found.
         if (limited && request.action() == Incoming.NEW && limits.hasTooManyOrders(slot)) {
             return Outcome.TOO_MANY_ORDERS;
@@ -186,16 +185,16 @@ final class RequestDesk {
         if (limited && limits.isTooFast(slot, timeMs)) {
             return Outcome.RATE_LIMITED;
         }
-        Outcome room = findRoom(account, request);
+        Outcome room = findRoom(accountAddress, request);
         if (room != Outcome.ACCEPTED) {
             return room;
         }
-        long amount = collateral.forLots(request.instrument, request.buys(), request.price, request.quantity);
+        long amount = collateral.amountPaid(request.instrument, request.isBuy(), request.price, request.quantity);
         int holding = holdings.find(slot, request.frozenAsset, request.likelyFunds);
         if (amount < 0 || !holdings.freeze(holding, amount)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        orders.add(slot, account, request, holding);
+        orders.add(slot, accountAddress, request, holding);
         if (limited) {
             limits.countOrder(slot, timeMs);
         }
@@ -203,17 +202,18 @@ final class RequestDesk {
     }
 
     /** An order's row stands for all that it may need in matching and in settlement, except for a lasting holding. */
-    private Outcome findRoom(long account, Incoming request) {
+    private Outcome findRoom(long accountAddress, Incoming request) {
         if (!venue.hasRules2()) {
             return orders.count() < FIRST_RULES_ORDERS ? Outcome.ACCEPTED : Outcome.OVERLOADED;
         }
-        int open = getInt(account, Accounts.OPEN_ORDERS);
+        int open = getInt(accountAddress, Accounts.OPEN_ORDERS);
         if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count())) {
             return open >= capacities.of(Capacity.OPEN_ORDERS) / 4 ? Outcome.TOO_MANY_ORDERS : Outcome.OVERLOADED;
         }
         // The first test reads nothing of the account's, which cannot hold more than all do.
         boolean hasRoom = capacities.admits(Capacity.HOLDINGS, holdings.count(), holdings.count())
-                || holdings.find(request.slot, collateral.asset(request.instrument, 1 - request.buys())) != Pool.NONE
+                || holdings.find(request.slot, collateral.assetReceived(request.instrument, request.isBuy()))
+                        != Pool.NONE
                 || capacities.admits(
                         Capacity.HOLDINGS, accounts.extra(request.slot, Accounts.HOLDINGS), holdings.count());
         return hasRoom ? Outcome.ACCEPTED : Outcome.OVERLOADED;

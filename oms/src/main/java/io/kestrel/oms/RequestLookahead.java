@@ -69,7 +69,7 @@ final class RequestLookahead {
             entering.owners[entered] = indexed.owners[others] = changing.owners[changes] = at;
             entered += request.entersOrder();
             changes += request.hasQuantity() - request.entersOrder();
-            request.frozenAsset = collateral.asset(request.instrument, request.buys());
+            request.frozenAsset = collateral.assetPaid(request.instrument, request.isBuy());
             others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
         }
         entering.size = entered;
@@ -117,9 +117,9 @@ final class RequestLookahead {
     private void listWindows(Incoming[] requests, int count, Prefetcher lines) {
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
-            long account = accounts.view(request.slot);
-            request.likelyFunds = Fields.getInt(account, Accounts.CASH_HOLDING);
-            lines.add(windows.lineOf(account, request.number));
+            long accountAddress = accounts.view(request.slot);
+            request.likelyFunds = Fields.getInt(accountAddress, Accounts.CASH_HOLDING);
+            lines.add(windows.lineOf(accountAddress, request.number));
         }
     }
 

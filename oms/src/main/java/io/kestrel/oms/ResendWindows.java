@@ -78,12 +78,12 @@ final class ResendWindows {
     }
 
     /** Whether a number that is not above the account's last is in its window. Accounts here are addresses. */
-    static boolean holds(long account, long number) {
-        return number > 0 && number > getLong(account, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
+    static boolean holds(long accountAddress, long number) {
+        return number > 0 && number > getLong(accountAddress, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
     }
 
-    void record(long account, Incoming request, long answer) {
-        long entry = entries.edit(indexOf(account, request.number), 2);
+    void record(long accountAddress, Incoming request, long answer) {
+        long entry = entries.edit(indexOf(accountAddress, request.number), 2);
         long hash = hash(request);
         entries.putLong(entry, 0, hash);
         entries.putLong(entry, 1, answer);
@@ -91,14 +91,14 @@ final class ResendWindows {
     }
 
     /** Replaces a foreseen answer, unless the window has moved past it. */
-    void correct(long account, long number, long answer) {
-        if (holds(account, number)) {
-            entries.putLong(entries.edit(indexOf(account, number) + 1, 1), 0, answer);
+    void correct(long accountAddress, long number, long answer) {
+        if (holds(accountAddress, number)) {
+            entries.putLong(entries.edit(indexOf(accountAddress, number) + 1, 1), 0, answer);
         }
     }
 
-    long answer(long account, long number) {
-        long answer = entries.get(indexOf(account, number) + 1);
+    long answer(long accountAddress, long number) {
+        long answer = entries.get(indexOf(accountAddress, number) + 1);
         int group = (int) (answer >>> FORESEEN_SHIFT);
         if (group == 0 || group(answer) != 0) {
             return answer;
@@ -107,16 +107,16 @@ final class ResendWindows {
         return place > sent.lastAnswered(group) ? PENDING : accepted(group, place);
     }
 
-    long lineOf(long account, long number) {
-        return entries.lineOf(indexOf(account, number));
+    long lineOf(long accountAddress, long number) {
+        return entries.lineOf(indexOf(accountAddress, number));
     }
 
-    boolean hasSameContent(long account, Incoming request) {
-        return entries.get(indexOf(account, request.number)) == hash(request);
+    boolean hasSameContent(long accountAddress, Incoming request) {
+        return entries.get(indexOf(accountAddress, request.number)) == hash(request);
     }
 
-    private static int indexOf(long account, long number) {
-        return getInt(account, Accounts.WINDOW) + 2 * ((int) number & (Report.RESEND_WINDOW - 1));
+    private static int indexOf(long accountAddress, long number) {
+        return getInt(accountAddress, Accounts.WINDOW) + 2 * ((int) number & (Report.RESEND_WINDOW - 1));
     }
 
     /** Each step is reversible, so a change in any one field always shows. */

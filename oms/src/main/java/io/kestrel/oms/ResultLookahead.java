@@ -11,7 +11,7 @@ final class ResultLookahead {
 
     private final Accounts accounts;
     private final Holdings holdings;
-    private final Collateral collateral;
+    private final Venue venue;
     private final OpenOrders orders;
     private final OrderPages pages;
 
@@ -30,7 +30,7 @@ final class ResultLookahead {
     ResultLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
-        collateral = new Collateral(state);
+        venue = state.venue;
         orders = state.orders;
         pages = state.pages;
     }
@@ -95,10 +95,9 @@ final class ResultLookahead {
         int size = 0;
         for (int at = 0; at < buying.size; at++) {
             FlatResult fill = results[buying.owners[at]];
-            buying.keys[at] =
-                    Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], collateral.asset(fill.instrument, 0));
+            buying.keys[at] = Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], venue.base(fill.instrument));
             sellers[at] = slots[takers[at] + fill.takerBuys];
-            int quote = collateral.asset(fill.instrument, 1);
+            int quote = venue.quote(fill.instrument);
             selling.keys[size] = Holdings.hash(sellers[at], quote);
             size += Worklist.isNonZero(quote);
         }

@@ -102,9 +102,9 @@ final class SentRequests {
     private long append(int group, long slot, long number) {
         long queue = queues.edit(group);
         int entry = (int) getLong(queue, END);
-        long record = entries.edit(entry, ENTRY_WORDS);
-        entries.putLong(record, SLOT, slot);
-        entries.putLong(record, NUMBER, number);
+        long address = entries.edit(entry, ENTRY_WORDS);
+        entries.putLong(address, SLOT, slot);
+        entries.putLong(address, NUMBER, number);
         int end = entry + ENTRY_WORDS;
         if ((end & LINK) == LINK) {
             int chunk = newChunk();

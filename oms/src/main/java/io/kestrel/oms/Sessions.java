@@ -149,15 +149,15 @@ final class Sessions {
         return oldest != Pool.NONE && state.orders.request(state.orders.view(oldest)) <= through ? through : 0;
     }
 
-    private void onDisconnect(int account, long token) {
-        int slot = accounts.slot(account);
+    private void onDisconnect(int accountId, long token) {
+        int slot = accounts.slot(accountId);
         if (isLive(slot, token)) {
             end(slot);
         }
     }
 
-    void onKeyRevoked(int account, int keySerial) {
-        int slot = accounts.slot(account);
+    void onKeyRevoked(int accountId, int keySerial) {
+        int slot = accounts.slot(accountId);
         if (accounts.get(slot, Accounts.SESSION) != 0 && accounts.detail(slot, Accounts.KEY_SERIAL) == keySerial) {
             expel(slot, Outcome.REVOKED_KEY);
         }
@@ -177,8 +177,8 @@ final class Sessions {
     }
 
     private void expel(int slot, Outcome cause) {
-        int account = accounts.getInt(slot, Accounts.ID);
-        reporter.shutOut(Kind.SESSION_ENDED, account, accounts.detail(slot, Accounts.TOKEN), cause);
+        int accountId = accounts.getInt(slot, Accounts.ID);
+        reporter.shutOut(Kind.SESSION_ENDED, accountId, accounts.detail(slot, Accounts.TOKEN), cause);
         end(slot);
     }
 

@@ -111,25 +111,30 @@ final class Settlement {
             return false;
         }
         int order = orders.find(slot, maker ? fill.makerRequest : fill.request, run.likelyPages[named]);
-        long record = orders.view(order);
+        long orderAddress = orders.view(order);
         boolean buys = (fill.takerBuys != 0) != maker;
-        long betterBy = buys ? OpenOrders.price(record) - fill.price : fill.price - OpenOrders.price(record);
-        int side = OpenOrders.side(record);
-        int instrument = OpenOrders.instrument(record);
-        long paid = collateral.forLots(instrument, side, fill.price, fill.quantity);
-        long received = collateral.forLots(instrument, 1 - side, fill.price, fill.quantity);
-        if (!covers(record, fill) || OpenOrders.buys(record) != buys || paid <= 0 || received <= 0 || betterBy < 0) {
+        long betterBy =
+                buys ? OpenOrders.price(orderAddress) - fill.price : fill.price - OpenOrders.price(orderAddress);
+
+        int instrument = OpenOrders.instrument(orderAddress);
+        long paid = collateral.amountPaid(instrument, buys, fill.price, fill.quantity);
+        long received = collateral.amountReceived(instrument, buys, fill.price, fill.quantity);
+        if (!covers(orderAddress, fill)
+                || OpenOrders.buys(orderAddress) != buys
+                || paid <= 0
+                || received <= 0
+                || betterBy < 0) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
-        long freed = collateral.freedBy(record, fill.quantity, fill.quantity);
-        holdings.unfreeze(OpenOrders.holding(record), freed, freed - paid);
-        holdings.credit(holdings.open(slot, collateral.asset(instrument, 1 - side)), received);
+        long freed = collateral.freedBy(orderAddress, fill.quantity, fill.quantity);
+        holdings.pay(OpenOrders.holding(orderAddress), paid, freed);
+        holdings.credit(holdings.open(slot, collateral.assetReceived(instrument, buys)), received);
         orders.countFill(order, fill.quantity, betterBy * fill.quantity);
-        long account = accounts.edit(slot);
-        reporter.filled(account, record, fill, maker, group, resultId);
-        amends.onTaken(slot, record, fill.quantity);
-        orders.take(account, order, fill.quantity);
+        long accountAddress = accounts.edit(slot);
+        reporter.filled(accountAddress, orderAddress, fill, maker, group, resultId);
+        amends.onTaken(slot, orderAddress, fill.quantity);
+        orders.take(accountAddress, order, fill.quantity);
         return true;
     }
 
@@ -140,14 +145,15 @@ final class Settlement {
             return;
         }
         int order = orders.find(slot, result.request, run.likelyPages[named]);
-        long record = orders.view(order);
-        boolean closes = result.quantity == OpenOrders.open(record);
+        long orderAddress = orders.view(order);
+        boolean closes = result.quantity == OpenOrders.open(orderAddress);
         if (result.kind == FlatResult.MISSED) {
             onMissed(slot, order, result);
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(slot, order, result);
-        } else if (covers(record, result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
-            reporter.released(accounts.edit(slot), record, result, sent.advanceTo(group, result.sequence));
+        } else if (covers(orderAddress, result)
+                && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
+            reporter.released(accounts.edit(slot), orderAddress, result, sent.advanceTo(group, result.sequence));
             release(slot, order, result.quantity);
             if (!closes) {
                 amends.onReduced(order);
@@ -169,48 +175,48 @@ final class Settlement {
     }
 
     private void onAmended(int slot, int order, FlatResult result) {
-        long record = orders.view(order);
-        int amend = amends.oldest(record);
+        long orderAddress = orders.view(order);
+        int amend = amends.oldest(orderAddress);
         if (amend == Pool.NONE
-                || result.instrument != OpenOrders.instrument(record)
+                || result.instrument != OpenOrders.instrument(orderAddress)
                 || result.price != amends.price(amend)
                 || result.open < 1
-                || result.open > amends.total(amend) - orders.filled(record)) {
+                || result.open > amends.total(amend) - orders.filled(orderAddress)) {
             venue.count(Venue.STRAY_RESULTS);
             return;
         }
         long cause = amends.request(amend);
-        long held = collateral.heldBy(record);
-        long shortfall = amends.total(amend) - orders.filled(record) - result.open;
-        amends.remove(slot, record, amend);
+        long held = collateral.heldBy(orderAddress);
+        long shortfall = amends.total(amend) - orders.filled(orderAddress) - result.open;
+        amends.remove(slot, orderAddress, amend);
         if (shortfall != 0 && venue.hasRules3()) {
             amends.onShortfall(order, shortfall);
         }
         orders.amend(order, result.price, result.open);
-        long freed = held - collateral.heldBy(record);
-        holdings.unfreeze(OpenOrders.holding(record), freed, freed);
-        reporter.amended(accounts.edit(slot), record, result, cause);
+        long freed = held - collateral.heldBy(orderAddress);
+        holdings.unfreeze(OpenOrders.holding(orderAddress), freed);
+        reporter.amended(accounts.edit(slot), orderAddress, result, cause);
     }
 
     private void release(int slot, int order, long lots) {
-        long record = orders.view(order);
-        long freed = collateral.freedBy(record, lots, 0);
-        holdings.unfreeze(OpenOrders.holding(record), freed, freed);
-        amends.onTaken(slot, record, lots);
+        long orderAddress = orders.view(order);
+        long freed = collateral.freedBy(orderAddress, lots, 0);
+        holdings.unfreeze(OpenOrders.holding(orderAddress), freed);
+        amends.onTaken(slot, orderAddress, lots);
         orders.take(accounts.edit(slot), order, lots);
     }
 
     /** A result is for an account that this group has never used. That is in order only if it is another group's. */
-    private void countIfPlaced(int account) {
-        if (venue.hasRules2() && accounts.isPlaced(account)) {
+    private void countIfPlaced(int accountId) {
+        if (venue.hasRules2() && accounts.isPlaced(accountId)) {
             venue.count(Venue.STRAY_RESULTS);
         }
     }
 
-    private static boolean covers(long order, FlatResult result) {
+    private static boolean covers(long orderAddress, FlatResult result) {
         return result.quantity > 0
-                && result.quantity <= OpenOrders.open(order)
-                && result.instrument == OpenOrders.instrument(order);
+                && result.quantity <= OpenOrders.open(orderAddress)
+                && result.instrument == OpenOrders.instrument(orderAddress);
     }
 
     private void emitTrade(int group, long resultId, FlatResult fill) {

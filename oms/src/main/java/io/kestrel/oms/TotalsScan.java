@@ -70,8 +70,9 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
             sums.available += state.holdings.available(row);
             sums.frozen += state.holdings.frozen(row);
         } else if (section == ORDERS && orders.isInUse(row)) {
-            long order = orders.view(row);
-            sums(byAsset, state.holdings.asset(OpenOrders.holding(order))).needed += collateral.heldBy(order);
+            long orderAddress = orders.view(row);
+            sums(byAsset, state.holdings.asset(OpenOrders.holding(orderAddress))).needed +=
+                    collateral.heldBy(orderAddress);
         }
     }
 

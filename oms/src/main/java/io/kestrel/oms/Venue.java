@@ -132,8 +132,9 @@ final class Venue {
     }
 
     private long term(int instrument, int word) {
-        int at = instrument * TERM_WORDS + word;
-        return at >= 0 && at < terms.length() ? terms.get(at) : 0;
+        return instrument >= 0 && instrument < terms.length() / TERM_WORDS
+                ? terms.get(instrument * TERM_WORDS + word)
+                : 0;
     }
 
     /** Zero for an instrument that is not listed. */
