@@ -20,25 +20,14 @@ public interface Disk {
     /** Opens a file, creating it if it is missing. */
     File create(String name) throws IOException;
 
-    /** Starts to write a file from its beginning, over whatever it holds, creating it if it is missing. */
-    default LogFile createLog(String name) throws IOException {
-        File file = create(name);
-        return new LogFile() {
-            private long size;
+    /** Starts to write a file from its beginning, over whatever it holds. Each append returns once it is synced. */
+    default Appender createLog(String name) throws IOException {
+        return appender(create(name), true);
+    }
 
-            @Override
-            public void append(ByteBuffer bytes) throws IOException {
-                long position = size;
-                size += bytes.remaining();
-                file.write(position, bytes);
-                file.sync();
-            }
-
-            @Override
-            public void close() throws IOException {
-                file.close();
-            }
-        };
+    /** Starts to write a new, large file without disturbing a log's syncs. Only {@link Appender#finish} syncs it. */
+    default Appender createBulk(String name) throws IOException {
+        return appender(create(name), false);
     }
 
     /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
@@ -54,10 +43,39 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
-    /** A file that is written in order. The rest of its last block may be zeroed. */
-    interface LogFile extends Closeable {
-        /** Returns once the bytes are synced. */
+    private static Appender appender(File file, boolean synced) {
+        return new Appender() {
+            private long size;
+
+            @Override
+            public void append(ByteBuffer bytes) throws IOException {
+                long position = size;
+                size += bytes.remaining();
+                file.write(position, bytes);
+                if (synced) {
+                    file.sync();
+                }
+            }
+
+            @Override
+            public void finish() throws IOException {
+                file.sync();
+                close();
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+    }
+
+    /** A file that is written in order. Until it is finished, the rest of its last block may be zeroed. */
+    interface Appender extends Closeable {
         void append(ByteBuffer bytes) throws IOException;
+
+        /** Syncs and closes a new file, which then holds exactly what was appended. */
+        void finish() throws IOException;
     }
 
     /** An open file. */

@@ -66,8 +66,9 @@ final class Compactor {
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
         due = due && (!patient || (snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
-        due = due && (platform.nanoTime() - heldUntilNs >= 0 || history.isFull());
+        due = due && (!isHeld() || history.isFull());
         // What a node replays by itself may yet be given up by a forced admission.
+        boolean urgent = wanted || !patient || isHeld();
         if ((wanted || (due && !awaited && hasLeader)) && !snapshots.isBusy()) {
             wanted = false;
             drawThresholds();
@@ -79,11 +80,18 @@ final class Compactor {
                     history.membership.settle(appliedIndex),
                     agreement.confirmed());
         }
+        if (urgent) {
+            snapshots.hurry();
+        }
         if (snapshots.isReadingImage()) {
             turns.keep();
         }
         // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
         history.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+    }
+
+    private boolean isHeld() {
+        return platform.nanoTime() - heldUntilNs < 0;
     }
 
     /** Members have the same log, and would otherwise all write their snapshots at once. */

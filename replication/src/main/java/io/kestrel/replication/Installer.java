@@ -62,7 +62,7 @@ final class Installer {
         partial = file;
         rewinding = true;
         // A snapshot that is being renamed becomes the valid one first.
-        file.append(ByteBuffer.allocate(0), () -> {
+        file.finish(() -> {
             applier.settle();
             try {
                 applier.rewindTo(snapshots.reload());
@@ -142,7 +142,8 @@ final class Installer {
         if (piece.gone()) {
             abandon();
         } else if (piece.bytes().capacity() == 0) {
-            file.append(ByteBuffer.allocate(0), () -> install(link, file));
+
+            file.finish(() -> install(link, file));
         } else {
             file.append(
                     ByteBuffer.wrap(Writer.copyOf(piece.bytes()).byteArray()),

@@ -17,7 +17,7 @@ final class Slots {
 
     private static final int READY = 3;
 
-    /** Files are zeroed in small synced steps, so that the log's own syncs never queue behind much. */
+    /** Files are zeroed in small steps, so that the log's own syncs never queue behind much. */
     private static final int STEP_BYTES = 64 << 10;
     /** Members fill their files together, so zeroing them at full speed would slow a majority's syncs at once. */
     private static final long REST_NS = 3_000_000;
@@ -84,7 +84,7 @@ final class Slots {
         private boolean busy;
         private int zeroedBytes;
         /** Used only by the worker. */
-        private Disk.@Nullable LogFile file;
+        private Disk.@Nullable Appender file;
 
         Blank(String name, long nowNs) {
             this.name = name;
@@ -112,12 +112,12 @@ final class Slots {
         }
 
         private void zero(int bytes) throws IOException {
-            file = file != null ? file : disk.createLog(name);
+            file = file != null ? file : disk.createBulk(name);
             file.append(ZEROS.slice(0, bytes));
         }
 
         private Segment.Slot finish() throws IOException {
-            requireNonNull(file).close();
+            requireNonNull(file).finish();
             disk.syncFolder();
             return new Segment.Slot(name, allocate(segmentBytes));
         }

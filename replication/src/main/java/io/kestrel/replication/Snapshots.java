@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
@@ -25,6 +27,7 @@ final class Snapshots {
     private final StateMachine machine;
     private Snapshot valid = Snapshot.NONE;
     private boolean readingImage;
+    private WritePace pace;
     private long restedNs;
     private @Nullable Runnable nextChunk;
 
@@ -34,12 +37,16 @@ final class Snapshots {
     /** The ID of the file under the valid name. Used only by the worker. */
     private long idOnDisk;
 
+    /** Used only by the worker. */
+    private Disk.@Nullable Appender partialFile;
+
     Snapshots(Platform platform, Settings settings, Disk disk, StateMachine machine) throws IOException {
         this.platform = platform;
         this.settings = settings;
         this.disk = disk;
         this.worker = platform.worker("snapshots");
         this.machine = machine;
+        this.pace = new WritePace(platform);
         this.restedNs = platform.nanoTime();
         if (disk.list().contains(SnapshotFile.VALID)) {
             try {
@@ -79,9 +86,14 @@ final class Snapshots {
         return readingImage;
     }
 
-    /** Whether three times as long has passed since the last snapshot as it took. */
+    /** Whether as long has passed since the last snapshot as it took. */
     boolean hasRested() {
         return platform.nanoTime() - restedNs >= 0;
+    }
+
+    /** Has the snapshot that is being taken go on at full speed. */
+    void hurry() {
+        pace.hurry();
     }
 
     /** Snapshots the machine as it is now. */
@@ -89,6 +101,7 @@ final class Snapshots {
         Snapshot snapshot = new Snapshot(
                 settings.groupStamp(), platform.random().nextLong(), index, term, timeMs, members, confirmed);
         Partial partial = begin();
+        pace = new WritePace(platform);
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
         SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
         long startNs = platform.nanoTime();
@@ -101,20 +114,19 @@ final class Snapshots {
                 partial,
                 () -> copy(image, framer, partial, () -> {
                     readingImage = false;
-                    restedNs = platform.nanoTime() + 3 * (platform.nanoTime() - startNs);
+                    restedNs = platform.nanoTime() + (platform.nanoTime() - startNs);
                     framer.begin();
-                    partial.append(
-                            framer.end(0),
-                            () -> partial.validate(
-                                    snapshot,
-                                    () -> platform.log("took a snapshot at " + index + ": " + (partial.size() >> 20)
-                                            + " MiB in " + (platform.nanoTime() - startNs) / 1_000_000 + " ms")));
+                    partial.append(framer.end(0), () -> {});
+                    partial.finish(() -> partial.validate(
+                            snapshot,
+                            () -> platform.log("took a snapshot at " + index + ": " + (partial.size() >> 20)
+                                    + " MiB in " + (platform.nanoTime() - startNs) / 1_000_000 + " ms")));
                 }));
     }
 
     /** Goes on copying. Call it only while the machine is at rest. */
     void poll() {
-        if (nextChunk != null) {
+        if (nextChunk != null && pace.allowsMore()) {
             Runnable copy = nextChunk;
             nextChunk = null;
             copy.run();
@@ -127,6 +139,7 @@ final class Snapshots {
             ByteBuffer room = framer.begin();
 
             boolean more = image.writeTo(room);
+            pace.onWrite(room.position());
             Runnable next = more ? () -> copy(image, framer, partial, done) : done;
             partial.append(room.position() == 0 ? ByteBuffer.allocate(0) : framer.end(room.position()), next);
         });
@@ -137,8 +150,22 @@ final class Snapshots {
         Partial partial = new Partial();
         owner = partial;
         readingImage = false;
-        worker.run(() -> disk.delete(SnapshotFile.PARTIAL), () -> {});
+        hurry();
+        worker.run(
+                () -> {
+                    closePartial();
+                    disk.delete(SnapshotFile.PARTIAL);
+                    partialFile = disk.createBulk(SnapshotFile.PARTIAL);
+                },
+                () -> {});
         return partial;
+    }
+
+    private void closePartial() throws IOException {
+        if (partialFile != null) {
+            partialFile.close();
+            partialFile = null;
+        }
     }
 
     /** Reads a piece of the valid snapshot. The piece is empty at the end, and absent if that snapshot is gone. */
@@ -179,15 +206,18 @@ final class Snapshots {
             return size;
         }
 
-        /** Each piece is synced on its own, so that the log's syncs never queue behind a whole snapshot. */
         void append(ByteBuffer bytes, Runnable done) {
-            long position = size;
             size += bytes.remaining();
+            worker.run(() -> requireNonNull(partialFile).append(bytes), ifCurrent(done));
+        }
+
+        /** Syncs the file, which is then whole. */
+        void finish(Runnable done) {
             worker.run(
                     () -> {
-                        try (Disk.File file = disk.create(SnapshotFile.PARTIAL)) {
-                            file.write(position, bytes);
-                            file.sync();
+                        if (partialFile != null) {
+                            partialFile.finish();
+                            partialFile = null;
                         }
                     },
                     ifCurrent(done));
@@ -198,24 +228,29 @@ final class Snapshots {
         }
 
         void validate(Snapshot snapshot, Runnable done) {
-            machine.makeDurable(ifCurrent(() -> worker.run(
-                    () -> {
-                        disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
-                        disk.syncFolder();
-                        idOnDisk = snapshot.id();
-                    },
-                    () -> {
-                        valid = snapshot;
-                        ifCurrent(() -> {
-                                    owner = null;
-                                    done.run();
-                                })
-                                .run();
-                    })));
+            machine.makeDurable(
+                    pace,
+                    ifCurrent(() -> worker.run(
+                            () -> {
+                                disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
+                                disk.syncFolder();
+                                idOnDisk = snapshot.id();
+                            },
+                            () -> {
+                                valid = snapshot;
+                                ifCurrent(() -> {
+                                            owner = null;
+                                            done.run();
+                                        })
+                                        .run();
+                            })));
         }
 
         void cancel() {
-            ifCurrent(() -> owner = null).run();
+            if (this.equals(owner)) {
+                owner = null;
+                worker.run(Snapshots.this::closePartial, () -> {});
+            }
         }
 
         private Runnable ifCurrent(Runnable action) {

@@ -42,7 +42,7 @@ public interface StateMachine {
     Image image();
 
     /** Runs {@code done} once all output so far is on this node's disk, so that the log behind it may go. */
-    void makeDurable(Runnable done);
+    void makeDurable(WritePace pace, Runnable done);
 
     /** Replaces the state with an image, which may be an earlier one, or throws and keeps the old state. */
     void restore(InputStream image) throws IOException;

@@ -43,7 +43,7 @@ final class Store {
     private long lastSyncNs;
 
     /** Used only by the worker. */
-    private Disk.@Nullable LogFile openFile;
+    private Disk.@Nullable Appender openFile;
 
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;

@@ -18,7 +18,7 @@ enum PlantedBug {
             "stream/Feed",
             "new Cursor(buffer, request.afterId())",
             "new Cursor(buffer, Math.max(request.afterId(), buffer.trimmedId()))"),
-    SNAPSHOT_BEFORE_THE_BUFFERS_ARE_SYNCED("stream/Host", "buffers.makeDurable(done);", "done.run();"),
+    SNAPSHOT_BEFORE_THE_BUFFERS_ARE_SYNCED("stream/Host", "buffers.makeDurable(pace, done);", "done.run();"),
     VOTE_AFTER_A_ROLLBACK("replication/StoreLoader", "promise != null && loss.isEmpty()", "found != null"),
     VOTE_AFTER_A_REBOOT("replication/StoreLoader", "promise != null && loss.isEmpty()", "loss.isEmpty()"),
     VOTE_FOR_A_SHORTER_LOG("replication/Voter", "Long.compare(ask.lastIndex(), history.log.lastIndex())", "0"),

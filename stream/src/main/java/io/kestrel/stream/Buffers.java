@@ -2,6 +2,7 @@ package io.kestrel.stream;
 
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
+import io.kestrel.replication.WritePace;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
@@ -117,22 +118,24 @@ public final class Buffers {
     }
 
     /** Runs {@code done} once every untrimmed message up to the mark is in a synced file. Replaces an earlier call. */
-    void makeDurable(Runnable done) {
-        sync = new Sync(done);
+    void makeDurable(WritePace pace, Runnable done) {
+        sync = new Sync(pace, done);
     }
 
     /** Syncs one segment at a time, so that the log's syncs wait behind little. */
     private final class Sync {
         private final Map<String, Long> targets = new TreeMap<>(marks);
+        private final WritePace pace;
         private final Runnable done;
         private boolean busy;
 
-        Sync(Runnable done) {
+        Sync(WritePace pace, Runnable done) {
+            this.pace = pace;
             this.done = done;
         }
 
         void advance() {
-            if (busy) {
+            if (busy || !pace.allowsMore()) {
                 return;
             }
             boolean whole = true;
@@ -141,6 +144,7 @@ public final class Buffers {
                 Page page = buffer.unsynced();
                 if (page != null && page.afterId < target.getValue()) {
                     busy = true;
+                    pace.onWrite(page.bytes);
                     buffer.sync(page, () -> busy = false);
                     return;
                 }

@@ -5,6 +5,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
+import io.kestrel.replication.WritePace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -155,8 +156,8 @@ public final class Host implements StateMachine {
     }
 
     @Override
-    public void makeDurable(Runnable done) {
-        buffers.makeDurable(done);
+    public void makeDurable(WritePace pace, Runnable done) {
+        buffers.makeDurable(pace, done);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.Replica;
 import io.kestrel.replication.StateMachine;
+import io.kestrel.replication.WritePace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -82,7 +83,7 @@ public final class CountingNode implements StateMachine, Link.Listener {
     }
 
     @Override
-    public void makeDurable(Runnable done) {
+    public void makeDurable(WritePace pace, Runnable done) {
         done.run();
     }
 

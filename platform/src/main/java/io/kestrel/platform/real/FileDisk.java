@@ -67,7 +67,7 @@ public final class FileDisk implements Disk, Closeable {
     public static void requireDirectIo(Path folder) throws IOException {
         Path probe = Files.createTempFile(folder, ".probe", "");
         try {
-            new DirectLog(probe, blockBytesOf(folder)).close();
+            new DirectFile(probe, blockBytesOf(folder), true).close();
         } catch (FileSystemException | UnsupportedOperationException e) {
             throw new IllegalArgumentException(
                     folder + " is on " + Files.getFileStore(folder).type()
@@ -106,8 +106,13 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
-    public LogFile createLog(String name) throws IOException {
-        return new DirectLog(PrivateFiles.file(resolve(name)), blockBytes);
+    public Appender createLog(String name) throws IOException {
+        return new DirectFile(PrivateFiles.file(resolve(name)), blockBytes, true);
+    }
+
+    @Override
+    public Appender createBulk(String name) throws IOException {
+        return new DirectFile(PrivateFiles.file(resolve(name)), blockBytes, false);
     }
 
     @Override
@@ -158,8 +163,8 @@ public final class FileDisk implements Disk, Closeable {
 
     /** The JDK refuses a direct write that is not of whole blocks of the file system. */
     private static int blockBytesOf(Path folder) throws IOException {
-        return Math.toIntExact(
-                Math.max(DirectLog.LEAST_BLOCK_BYTES, Files.getFileStore(folder).getBlockSize()));
+        return Math.toIntExact(Math.max(
+                DirectFile.LEAST_BLOCK_BYTES, Files.getFileStore(folder).getBlockSize()));
     }
 
     private static void createDurably(Path folder) throws IOException {

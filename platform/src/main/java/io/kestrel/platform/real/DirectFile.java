@@ -1,15 +1,19 @@
 package io.kestrel.platform.real;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import static com.sun.nio.file.ExtendedOpenOption.DIRECT;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.kestrel.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Set;
 
-/** A log file written past the page cache, which makes each sync about a third shorter when nodes share a disk. */
-final class DirectLog implements Disk.LogFile {
+/** A file written past the page cache, which makes each sync about a third shorter when nodes share a disk. */
+final class DirectFile implements Disk.Appender {
     static final int LEAST_BLOCK_BYTES = 4096;
     private static final int STAGE_BYTES = 512 << 10;
 
@@ -25,17 +29,12 @@ final class DirectLog implements Disk.LogFile {
 
     private long blockStart;
 
-    /** {@code blockBytes} is a power of two. */
-    DirectLog(Path path, int blockBytes) throws IOException {
+    /** {@code blockBytes} is a power of two. If {@code synced}, every write is. */
+    DirectFile(Path path, int blockBytes, boolean synced) throws IOException {
         this.blockBytes = blockBytes;
         zeros = new byte[blockBytes];
         tail = ByteBuffer.allocate(blockBytes).limit(0);
-        channel = FileChannel.open(
-                path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DSYNC,
-                ExtendedOpenOption.DIRECT);
+        channel = FileChannel.open(path, synced ? Set.of(CREATE, WRITE, DIRECT, DSYNC) : Set.of(CREATE, WRITE, DIRECT));
     }
 
     @Override
@@ -57,6 +56,12 @@ final class DirectLog implements Disk.LogFile {
             }
             blockStart += whole;
         }
+    }
+
+    @Override
+    public void finish() throws IOException {
+        channel.truncate(blockStart + tail.remaining()).force(false);
+        close();
     }
 
     @Override
