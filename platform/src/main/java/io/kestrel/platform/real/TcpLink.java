@@ -143,6 +143,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
             try {
                 requireNonNull(wire).flush();
                 lifeline = new Lifeline(loop, wire, () -> abort("closed by " + peer + ", or by a signal"));
+                network.tied.add(this);
             } catch (IOException e) {
                 onEnd(e);
             }
@@ -251,6 +252,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         reader.release();
         if (lifeline != null) {
             lifeline.release();
+            network.tied.remove(this);
         }
         if (!dialled) {
             network.onAcceptedClosed(this, identity);

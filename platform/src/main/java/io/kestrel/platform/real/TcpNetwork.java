@@ -15,7 +15,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class TcpNetwork implements Network {
 
     /** Accepted links that have yet to prove a key, oldest first. */
     private final Set<TcpLink> strangers = new LinkedHashSet<>();
+
+    /** The links that a {@link Lifeline} holds, whose sockets Netty no longer watches. */
+    final Set<TcpLink> tied = new HashSet<>();
 
     private long unloggedEvents;
     private @Nullable Inet4Address loopbackSource;
@@ -159,8 +164,9 @@ final class TcpNetwork implements Network {
         return !dirtyAccepted.isEmpty() || !unhurried.isEmpty();
     }
 
-    /** Netty closes the sockets when its loop shuts down. */
+    /** Netty closes the other sockets when its loop shuts down. */
     void close() {
+        List.copyOf(tied).forEach(link -> link.abort("closed by this end"));
         host.ports().leave(loop);
     }
 

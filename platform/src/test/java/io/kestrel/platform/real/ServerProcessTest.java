@@ -115,6 +115,17 @@ class ServerProcessTest {
                 .isTrue();
     }
 
+    @Test
+    void aTiedLinkEndsWithItsLoop() throws IOException {
+        Recorder tied = tie();
+        Link trigger = net.connect(Loopback.NODE).awaitOpen();
+
+        net.client.execute(() -> trigger.send(new UnsafeBuffer(new byte[Child.END_LOOP])));
+
+        assertThat(tied.awaitClose()).startsWith("closed by");
+        assertThat(child.isAlive()).isTrue();
+    }
+
     /** Returns once the child has given up the descriptor of a new link. */
     private Recorder tie() throws IOException {
         Recorder heard = net.connect(Loopback.NODE);
@@ -152,17 +163,25 @@ class ServerProcessTest {
         // What a frame of this length asks for.
         static final int TIE = 2;
         static final int CLOSE_TIED = 3;
+        static final int END_LOOP = 4;
+
+        private final EventLoop loop;
 
         private @Nullable Link tied;
+
+        Child(EventLoop loop) {
+            this.loop = loop;
+        }
 
         public static void main(String[] args) throws IOException {
             try (FileDisk disk = FileDisk.lock(Path.of(args[0]))) {
                 EventLoop loop = EventLoop.server("child", Loopback.KEYS, Tls.NONE);
                 loop.execute(() -> {
-                    loop.network().listen(new Address("127.0.0.1", Integer.parseInt(args[1])), 100, new Child());
+                    loop.network().listen(new Address("127.0.0.1", Integer.parseInt(args[1])), 100, new Child(loop));
                     loop.log("listening, with " + disk);
                 });
                 loop.awaitEnd();
+                System.in.read();
             }
         }
 
@@ -174,6 +193,8 @@ class ServerProcessTest {
 
             } else if (frame.capacity() == CLOSE_TIED) {
                 requireNonNull(tied).close();
+            } else if (frame.capacity() == END_LOOP) {
+                loop.close();
             } else {
                 throw new IllegalStateException("planted");
             }
