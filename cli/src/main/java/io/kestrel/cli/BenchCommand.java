@@ -53,8 +53,9 @@ final class BenchCommand implements Callable<Integer> {
             names = "--fault",
             split = ",",
             paramLabel = "FAULT",
-            description = "none, or kill|wipe|freeze|slow:GROUP[/follower]@SECOND[+LENGTH], such as freeze:oms@20+0.5. "
-                    + "Default: kill the matching, oms and bus leaders, a quarter of the run apart.")
+            description =
+                    "none, or kill|wipe|stop|freeze|slow:GROUP[/follower]@SECOND[+LENGTH], such as freeze:oms@20+0.5. "
+                            + "Default: kill the matching, oms and bus leaders, a quarter of the run apart.")
     private @Nullable List<String> faults;
 
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads. Default: by the rate and the cores.")

@@ -144,6 +144,11 @@ public final class NodeProcess {
         handle().ifPresent(ProcessHandle::destroyForcibly);
     }
 
+    /** Sends SIGTERM and returns at once. */
+    public void terminate() throws IOException {
+        handle().ifPresent(ProcessHandle::destroy);
+    }
+
     /** Freezes the process with SIGSTOP. */
     public void pause() throws IOException {
         signal("STOP");

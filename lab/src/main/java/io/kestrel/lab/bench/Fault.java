@@ -22,15 +22,16 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
 
     private static final String SECONDS = "([0-9]{1,6}(?:\\.[0-9]{1,3})?)";
     private static final Pattern FORM = Pattern.compile(
-            "(kill|wipe|freeze|slow):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@" + SECONDS
-                    + "(?:\\+" + SECONDS + ")?");
+            "(kill|wipe|stop|freeze|slow):(?:(gateway|ledger)|((?:oms|matching|bus)(?:-[0-9]+)?)(/follower)?)@"
+                    + SECONDS + "(?:\\+" + SECONDS + ")?");
 
     private static final Duration STUTTER = Duration.ofMillis(40);
 
-    /** SIGKILL, which a wipe follows with an empty data folder; or SIGSTOP, which a slow node gets half of the time. */
+    /** SIGKILL, which a wipe follows with an empty data folder; SIGTERM; or SIGSTOP, which a slow node gets half of the time. */
     public enum Kind {
         KILL,
         WIPE,
+        STOP,
         FREEZE,
         SLOW
     }
@@ -86,13 +87,15 @@ public record Fault(Kind kind, String group, boolean leader, Duration at, Durati
     private record Step(Duration at, Script action) {}
 
     private boolean ends() {
-        return kind == Kind.KILL || kind == Kind.WIPE;
+        return kind == Kind.KILL || kind == Kind.WIPE || kind == Kind.STOP;
     }
 
     private NodeProcess strike(Scene scene) throws IOException {
         NodeProcess victim = leader ? scene.leader(group) : scene.nonLeader(group);
         scene.mark(Column.spell(kind) + " " + victim.node().name() + (leader ? " (leader)" : ""));
-        if (ends()) {
+        if (kind == Kind.STOP) {
+            victim.terminate();
+        } else if (ends()) {
             victim.kill();
         } else {
             victim.pause();
