@@ -108,7 +108,7 @@ final class Shapes {
 
     private static String readString(Reader in) {
         int length = in.count();
-        return in.buffer().getStringWithoutLengthUtf8(in.skip(length), length);
+        return RecentStrings.decode(in.buffer(), in.skip(length), length);
     }
 
     private static Shape listOf(Shape element) {
