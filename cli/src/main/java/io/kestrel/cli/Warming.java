@@ -5,12 +5,14 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.WarmUpPlan;
 import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.Streams;
+import io.kestrel.state.Memory;
 import io.kestrel.warmup.WarmUp;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.IoUtil;
 
@@ -18,6 +20,9 @@ import org.agrona.IoUtil;
 final class Warming {
     /** The practice writes some tens of MiB, which must not be what fills a disk. */
     private static final long LEAST_FREE_BYTES = 1L << 30;
+
+    /** How many of a machine's arrays become large in its first minute at the peak rate. */
+    private static final Map<String, Integer> GROWING_ARRAYS = Map.of("oms", 12, "matching", 10);
 
     private static final long LOOK_EVERY_NS = 500_000_000;
     private static final double BUSY_CORES = 0.2;
@@ -55,9 +60,12 @@ final class Warming {
     private void run() {
         long startNs = System.nanoTime();
         try {
+            String kind = node.isReplica() ? Streams.kind(node.group()) : node.group();
             // A gateway's failovers are those of order management.
-            long trades = WarmUp.run(
-                    folder, node.isReplica() ? Streams.kind(node.group()) : "oms", plan.limit(), this::isBusy);
+            long trades = WarmUp.run(folder, node.isReplica() ? kind : "oms", plan.limit(), this::isBusy);
+            if (plan == WarmUpPlan.FULL) {
+                Memory.readyForGrowth(GROWING_ARRAYS.getOrDefault(kind, 0));
+            }
             log.accept("warmed up on " + trades + " private trades in " + (System.nanoTime() - startNs) / 1_000_000
                     + " ms");
         } catch (IOException | RuntimeException e) {

@@ -1,9 +1,12 @@
 package io.kestrel.state;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One block from the C allocator. A background thread touches the pages just ahead of those in use, because the first
@@ -20,6 +23,11 @@ final class Allocation implements Runnable {
         return thread;
     });
 
+    /** Enough for a new array's first tenth of a second at the peak rate, by when the thread is ahead of it. */
+    private static final long SPARE_TOUCHED_BYTES = 2 * HUGE_PAGE_BYTES;
+
+    private static final Queue<Allocation> SPARES = new ConcurrentLinkedQueue<>();
+
     /** Fair, so that growing waits for one page at most. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -33,10 +41,35 @@ final class Allocation implements Runnable {
         return start;
     }
 
+    /** Makes a block whose start is touched, for the next one that grows to this size. No thread can be ahead of that. */
+    static void addSpare(long bytes) {
+        Allocation spare = new Allocation();
+        spare.resize(bytes, null);
+        for (long from = 0; from < SPARE_TOUCHED_BYTES; from += HUGE_PAGE_BYTES) {
+            spare.touchPage(from);
+        }
+        SPARES.add(spare);
+    }
+
+    static int spares() {
+        return SPARES.size();
+    }
+
     void resize(long bytes) {
+        Allocation next = SPARES.peek();
+        resize(bytes, next != null && next.size == bytes && size < bytes ? SPARES.poll() : null);
+    }
+
+    private void resize(long bytes, @Nullable Allocation spare) {
         lock.lock();
         try {
-            start = UnsafeApi.reallocateMemory(start, bytes);
+            if (spare == null) {
+                start = UnsafeApi.reallocateMemory(start, bytes);
+            } else {
+                UnsafeApi.copyMemory(start, spare.start, size);
+                UnsafeApi.freeMemory(start);
+                start = spare.start;
+            }
             size = bytes;
         } finally {
             lock.unlock();

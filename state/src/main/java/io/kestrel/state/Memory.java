@@ -39,6 +39,16 @@ public final class Memory {
     }
 
     /**
+     * Touches 4 MiB for each of this many arrays that are small now, in any machine of this process. An array that becomes
+     * large would otherwise wait for a huge page, on all replicas at once. It blocks, so call it off the loop.
+     */
+    public static void readyForGrowth(int arrays) {
+        for (int i = 0; i < arrays; i++) {
+            Region.readyLargeBlock();
+        }
+    }
+
+    /**
      * Turns on the checked mode, as Java's assertions do for the tests. It throws at an access out of bounds, at a use of a
      * freed record or a stale address, and at a write through an address that is not from {@code edit}. Call it before any
      * state is made.

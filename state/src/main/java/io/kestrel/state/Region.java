@@ -204,6 +204,11 @@ abstract class Region {
         UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), null, to, bytes(count));
     }
 
+    /** See {@link Memory#readyForGrowth}. */
+    static void readyLargeBlock() {
+        Allocation.addSpare(MIN_LARGE_BYTES - OVERHEAD_BYTES + CACHE_LINE_BYTES);
+    }
+
     private void reserve(int minWords) {
         if (minWords <= capacity) {
             return;

@@ -60,6 +60,20 @@ class MemoryTest {
     }
 
     @Test
+    void anArrayThatBecomesLargeMovesWholeIntoAReadyBlock() {
+        LongArray growing = new Memory(1).array(20_000);
+        for (int at = 0; at < 20_000; at++) {
+            growing.set(at, at + 1L);
+        }
+        Memory.readyForGrowth(1);
+
+        growing.grow(100_000);
+
+        assertThat(Allocation.spares()).isZero();
+        assertThat(IntStream.range(0, 100_000)).allMatch(at -> growing.get(at) == (at < 20_000 ? at + 1 : 0));
+    }
+
+    @Test
     void aStalledImageIsWholeAndNoLargerThanTheState() throws IOException {
         scribble(WORDS);
         long[] atStart = contents(array);
