@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps log files ready. Overwriting a file syncs about three times faster than growing one. */
@@ -16,6 +17,7 @@ final class Slots {
     static final String PREFIX = "log-";
 
     private static final int READY = 3;
+    private static final int PAGE_BYTES = 4 << 10;
 
     /** Files are zeroed in small steps, so that the log's own syncs never queue behind much. */
     private static final int STEP_BYTES = 64 << 10;
@@ -48,7 +50,23 @@ final class Slots {
 
     /** Large images are off the heap, where the kernel can take them without a copy. */
     static ByteBuffer allocate(int bytes) {
-        return bytes >= 1 << 20 ? ByteBuffer.allocateDirect(bytes) : ByteBuffer.allocate(bytes);
+        if (bytes < 1 << 20) {
+            return ByteBuffer.allocate(bytes);
+        }
+        touchAndFree(bytes);
+        return ByteBuffer.allocateDirect(bytes);
+    }
+
+    /**
+     * Java zeroes a buffer in one call, for which a collection must wait with all other threads stopped. On pages that a
+     * virtual machine has never touched that is 65 ms. The kernel hands out these pages next. See journal/pauses.md.
+     */
+    private static void touchAndFree(int bytes) {
+        long start = UnsafeApi.allocateMemory(bytes);
+        for (long at = start; at < start + bytes; at += PAGE_BYTES) {
+            UnsafeApi.putByteVolatile(null, at, (byte) 0);
+        }
+        UnsafeApi.freeMemory(start);
     }
 
     /** A ready slot if there is one, or else a new file that will grow as it is written. */
