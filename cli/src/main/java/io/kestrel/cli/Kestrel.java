@@ -46,6 +46,7 @@ public final class Kestrel {
             LedgerCommands.PrintSchema.class,
             CertifyCommand.class,
             SetupCommand.class,
+            ArchiveClassesCommand.class,
             // Funds
             FundsCommands.Deposit.class,
             FundsCommands.Withdraw.class,

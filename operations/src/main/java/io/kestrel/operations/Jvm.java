@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Streams;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class Jvm {
         if (host.isCrowdedBy(config.nodesBeside(node))) {
             // A dozen optimising compilers would take these few cores for the first minute of trading.
             flags.add("-XX:TieredStopAtLevel=1");
+        }
+        Path archive = Path.of(System.getProperty("java.class.path").replaceFirst("(\\.jar)?$", ".node.jsa"));
+        if (Files.isReadable(archive)) {
+            flags.add("-XX:SharedArchiveFile=" + archive);
         }
         if (Runtime.version().feature() == 17 && Runtime.version().update() >= 15) {
             // Compiled calls are relinked through this buffer, and each time that it fills, all threads stop.
