@@ -17,7 +17,7 @@ final class Checks implements Runnable {
     private static final int NUMBER_SHIFT = 33;
     private static final int EPOCH_SHIFT = 51;
     private static final int RIGHTS_SHIFT = 56;
-    private static final int NUMBERS = 1 << (EPOCH_SHIFT - NUMBER_SHIFT);
+    static final int NUMBERS = 1 << (EPOCH_SHIFT - NUMBER_SHIFT);
     private static final int EPOCHS = 1 << (RIGHTS_SHIFT - EPOCH_SHIFT);
 
     // Rights. Those above PEEK count the ints that may be written.
@@ -50,11 +50,28 @@ final class Checks implements Runnable {
 
     private static synchronized int enrol(Checks checks) {
         if (SPARE_NUMBERS.isEmpty() && lastNumber == NUMBERS - 1) {
-            throw new IllegalStateException("the checked mode cannot follow over " + lastNumber + " arrays at once");
+            awaitSpareNumber();
         }
         int number = SPARE_NUMBERS.isEmpty() ? ++lastNumber : SPARE_NUMBERS.remove();
         ALL[number] = checks;
         return number;
+    }
+
+    /** Numbers come back only when their arrays are collected, which a large heap may put off for long. */
+    private static void awaitSpareNumber() {
+        for (int tries = 0; SPARE_NUMBERS.isEmpty(); tries++) {
+            if (tries == 10) {
+                throw new IllegalStateException(
+                        "the checked mode cannot follow over " + lastNumber + " arrays at once");
+            }
+            System.gc();
+            try {
+                Checks.class.wait(1000);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IllegalStateException("interrupted while waiting for arrays to be collected", e);
+            }
+        }
     }
 
     /** The array has been collected. */
@@ -63,6 +80,7 @@ final class Checks implements Runnable {
         synchronized (Checks.class) {
             ALL[number] = null;
             SPARE_NUMBERS.add(number);
+            Checks.class.notifyAll();
         }
     }
 

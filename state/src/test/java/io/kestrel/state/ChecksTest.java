@@ -7,6 +7,8 @@ import io.kestrel.replication.Image;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each misuse is planted. These also prove that the tests run in the checked mode. */
@@ -89,6 +91,23 @@ class ChecksTest {
         pairs.free(pair, pairs.edit(pairs.view(pair), Pairs.BYTES));
         assertThatThrownBy(() -> Fields.getInt(pairs.view(pair), 1))
                 .hasMessageContaining("free, at byte 12 of 16 in Pairs");
+    }
+
+    @Test
+    void arraysThatAreNoLongerUsedGiveTheirNumbersBack() {
+        // Kept for a while, so that only a full collection finds them.
+        List<LongArray> kept = new ArrayList<>();
+        for (int made = 0; made < Checks.NUMBERS + 1000; made++) {
+            if (kept.size() == Checks.NUMBERS * 9 / 10) {
+                System.gc();
+                kept.clear();
+            }
+            kept.add(new LongArray());
+        }
+        LongArray last = memory.array(1);
+        last.set(0, 7);
+
+        assertThat(last.get(0)).isEqualTo(7);
     }
 
     private static final class Pairs extends RecordSlab {

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 public enum BookCase {
     /** Orders and cancels over 600 skewed instruments and 40,000 accounts. */
     STEADY(flows -> flows.steady(0)),
-/** The same with nine requests in ten on one instrument. */
-HOT(flows -> flows.steady(90)),
+    /** The same with nine requests in ten on one instrument. */
+    HOT(flows -> flows.steady(90)),
     /** One book in which every order has its own price, far from the next. */
     SPARSE(flows -> flows.churn(1L << 40)),
     /** The same with prices from the whole 64-bit range. */

@@ -22,7 +22,8 @@ final class Flows {
     private final Request request = new Request();
     private final int resting;
     private final int requests;
-    private Script script; private int hotPercent;
+    private Script script;
+    private int hotPercent;
 
     // By slot, the order that was last put there.
     private final int[] accounts;
@@ -40,7 +41,8 @@ final class Flows {
     }
 
     /** Four cancels in five aim at a recent order. */
-    void steady(int percentOnOne) { hotPercent = percentOnOne;
+    void steady(int percentOnOne) {
+        hotPercent = percentOnOne;
         fill(this::quote);
         for (int sent = 0; sent < requests; sent += 2) {
             if (random.nextInt(25) == 0) {
@@ -146,7 +148,9 @@ final class Flows {
     }
 
     private int skewedInstrument() {
-        return hotPercent > 0 && random.nextInt(100) < hotPercent ? 1 : (int) Math.pow(INSTRUMENTS + 1, random.nextDouble());
+        return hotPercent > 0 && random.nextInt(100) < hotPercent
+                ? 1
+                : (int) Math.pow(INSTRUMENTS + 1, random.nextDouble());
     }
 
     private long anyPrice() {
