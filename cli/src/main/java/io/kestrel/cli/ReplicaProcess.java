@@ -8,6 +8,7 @@ import io.kestrel.operations.StateMemory;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.platform.real.Urgency;
 import io.kestrel.stream.BusAccess;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,7 @@ final class ReplicaProcess {
         String name = start.node().name();
         SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
         witness.keep(loop::log);
+        loop.execute(Urgency.LOOP::assume);
         if (config.kafka().isEmpty()) {
             return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness).withStateBytes(stateBytes));
         }

@@ -48,7 +48,7 @@ final class Store {
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;
         this.disk = disk;
-        this.worker = platform.worker("log");
+        this.worker = platform.urgentWorker("log");
         this.witness = witness;
         this.slots = slots;
         this.log = log;

@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.platform.real.Urgency;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -18,7 +19,12 @@ final class Allocation implements Runnable {
     private static final long PAGE_BYTES = 4 << 10;
     static final long AHEAD_BYTES = 4 * HUGE_PAGE_BYTES;
     private static final Executor TOUCHER = Executors.newSingleThreadExecutor(task -> {
-        Thread thread = new Thread(task, "page-toucher");
+        Thread thread = new Thread(
+                () -> {
+                    Urgency.BACKGROUND.assume();
+                    task.run();
+                },
+                "page-toucher");
         thread.setDaemon(true);
         return thread;
     });
