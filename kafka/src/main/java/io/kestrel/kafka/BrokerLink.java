@@ -38,16 +38,25 @@ final class BrokerLink implements AutoCloseable {
     private static final long POLL_MS = 10;
 
     private final Node broker;
+    private final Roster roster;
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
     private final Deque<ClientResponse> answers = new ArrayDeque<>();
 
-    BrokerLink(KafkaSettings settings, Node broker) {
+    private boolean wasLive;
+
+    BrokerLink(Brokers brokers, Node broker) {
         this.broker = broker;
-        this.client = client(settings, metrics, List.of(broker));
+        this.roster = brokers.roster();
+        this.wasLive = roster.isLive(broker);
+        this.client = client(brokers.settings(), metrics, List.of(broker));
         try {
-            if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, TIMEOUT_MS)) {
-                throw new TimeoutException("broker " + broker.id() + " does not answer");
+            long endNs = System.nanoTime() + KafkaSettings.STEP.toNanos();
+            while (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, POLL_MS)) {
+                requireNotDropped();
+                if (System.nanoTime() - endNs > 0) {
+                    throw new TimeoutException("broker " + broker.id() + " does not answer");
+                }
             }
         } catch (IOException e) {
             close();
@@ -83,7 +92,11 @@ final class BrokerLink implements AutoCloseable {
         return client.isReady(broker, Time.SYSTEM.milliseconds());
     }
 
+    /** Waits until it {@link #canSend}. Only a caller with no request unanswered may let it. */
     void send(AbstractRequest.Builder<?> request) {
+        while (!canSend()) {
+            poll(POLL_MS);
+        }
         long nowMs = Time.SYSTEM.milliseconds();
         client.send(client.newClientRequest(broker.idString(), request, nowMs, true), nowMs);
     }
@@ -110,13 +123,22 @@ final class BrokerLink implements AutoCloseable {
         if (answer != null || client.connectionFailed(broker)) {
             throw new NetworkException("the connection to broker " + broker.id() + " has closed");
         }
+        if (client.hasInFlightRequests()) {
+            requireNotDropped();
+        }
         return null;
     }
 
-    <T extends AbstractResponse> T call(AbstractRequest.Builder<?> request, Class<T> answerType) {
-        while (!canSend()) {
-            poll(POLL_MS);
+    /** Another broker has taken over by then, so the rest of a timeout would be lost. */
+    private void requireNotDropped() {
+        boolean live = roster.isLive(broker);
+        if (wasLive && !live) {
+            throw new NetworkException("Kafka has dropped broker " + broker.id());
         }
+        wasLive = live;
+    }
+
+    <T extends AbstractResponse> T call(AbstractRequest.Builder<?> request, Class<T> answerType) {
         send(request);
         AbstractResponse answer;
         do {

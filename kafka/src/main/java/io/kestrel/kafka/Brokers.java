@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Makes Kafka's clients, which start from the brokers on the {@link Roster}. That can block on DNS, or fail, so it is never done on a loop. */
 final class Brokers implements AutoCloseable {
+    /** In case a name server does not answer. */
+    private static final int MOST_WARM_UP_SECONDS = 15;
+
     private final KafkaSettings settings;
     private @Nullable Roster roster;
     private @Nullable Admin admin;
@@ -33,15 +36,21 @@ final class Brokers implements AutoCloseable {
     }
 
     /**
-     * Never waits for Kafka. A process's first call needs thousands of classes, in three parts that it would load one after
-     * another: the roster's connections, the protocol's messages and the admin client. This loads them side by side.
+     * Returns once this process has done all of a fence but its writes, or has found that Kafka cannot be asked. That needs
+     * thousands of classes, and on a crowded host seconds. The roster's connections, the protocol's messages and the admin
+     * client load side by side.
      */
     void warmUp() {
         // Threads that race to set up logging make it print a warning.
         LoggerFactory.getILoggerFactory();
-        inAdvance("roster", this::edition);
-        inAdvance("protocol", ApiKeys::values);
-        inAdvance("admin", () -> Admin.create(settings.forAdmin()).close(Duration.ZERO));
+        CompletableFuture.allOf(
+                        inAdvance("roster", this::edition),
+                        inAdvance("protocol", ApiKeys::values),
+                        inAdvance(
+                                "admin", () -> Admin.create(settings.forAdmin()).close(Duration.ZERO)))
+                .thenCompose(loaded -> inAdvance("fence", this::rehearse))
+                .completeOnTimeout(null, MOST_WARM_UP_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** Changes when Kafka drops a broker. Whatever was connected under an earlier edition must be replaced. */
@@ -101,18 +110,29 @@ final class Brokers implements AutoCloseable {
         }
     }
 
-    private static void inAdvance(String name, Runnable work) {
+    /** On a topic that every cluster has, since a node does not know its streams yet. */
+    private void rehearse() {
+        if (edition().isAgreed()) {
+            try (var fence =
+                    new Fence(this, new Topics(this).find(settings.names().topic()))) {
+                fence.rehearse();
+            }
+        }
+    }
+
+    private static CompletableFuture<Void> inAdvance(String name, Runnable work) {
         Runnable once = () -> {
             try {
                 work.run();
-            } catch (KafkaException e) {
+            } catch (KafkaException | KestrelException e) {
                 // Whoever needs the client meets the same failure, reports it and tries again.
             }
         };
-        daemon("warm-" + name, once).start();
+        return CompletableFuture.runAsync(
+                once, job -> daemon("warm-" + name, job).start());
     }
 
-    private synchronized Roster roster() {
+    synchronized Roster roster() {
         requireOpen();
         if (roster == null) {
             roster = new Roster(settings);

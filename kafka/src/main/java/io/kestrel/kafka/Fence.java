@@ -10,7 +10,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.compress.Compression;
@@ -18,6 +17,8 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -49,7 +52,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * higher epoch wherever its log ends, so that sequence goes to the transaction's one record, the <i>anchor</i>. Messages
  * start at sequence 1, and are refused by a log that has lost the anchor, and with it perhaps the tail. For one thread.
  */
-final class Fence {
+final class Fence implements AutoCloseable {
     /** Nobody writes from this epoch on. Marking one closes a producer ID before Kafka replaces it at 32,767. */
     static final short RETIRED_EPOCH = 32_700;
 
@@ -72,29 +75,54 @@ final class Fence {
     private final Topics.Topic topic;
     private final LeaderLog log;
     private final BrokerLink link;
-    private final BooleanSupplier abandoned;
-    private long progressNs = System.nanoTime();
+    private BrokerLink coordinator;
+    private BooleanSupplier abandoned = () -> false;
+    private long progressNs;
 
-    /** The caller will write on {@code log}'s connection. */
-    Fence(Brokers brokers, LeaderLog log, BooleanSupplier abandoned) {
+    /** Only connects, to the topic's leader and to its coordinator, which disturbs nobody. */
+    Fence(Brokers brokers, Topics.Topic topic) {
         this.brokers = brokers;
-        this.topic = log.topic();
-        this.log = log;
+        this.topic = topic;
+        this.log = new LeaderLog(brokers, topic);
         this.link = log.link();
-        this.abandoned = abandoned;
+        try {
+            this.coordinator = connect(brokers, link, topic.name());
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    /** The caller must read and write on this alone. */
+    LeaderLog log() {
+        return log;
+    }
+
+    /** Asks all that a fence asks, and changes nothing. The code that it loads would be most of a process's first fence. */
+    void rehearse() {
+        isStuck(topic.name());
+        var probe = new Probe(brokers, log);
+        probe.last(topic.partition(), probe.stableOffset(topic.partition()));
     }
 
     /** Returns once every replica in sync holds the marker. A transactional ID that is beyond use gives way to the next. */
-    Producer mark() {
-        for (int spare = 0; ; spare++) {
-            String transactionalId = topic.name() + (spare == 0 ? "" : "." + spare);
-            try (var coordinator = new BrokerLink(brokers.settings(), coordinatorOf(transactionalId))) {
-                Optional<Producer> marked = markAs(transactionalId, coordinator);
-                if (marked.isPresent()) {
-                    return marked.get();
-                }
-            }
+    Producer mark(BooleanSupplier isAbandoned) {
+        abandoned = isAbandoned;
+        progressNs = System.nanoTime();
+        Optional<Producer> marked = markAs(topic.name());
+        for (int spare = 1; marked.isEmpty(); spare++) {
+            String transactionalId = topic.name() + "." + spare;
+            coordinator.close();
+            coordinator = connect(brokers, link, transactionalId);
+            marked = markAs(transactionalId);
         }
+        return marked.get();
+    }
+
+    @Override
+    public void close() {
+        coordinator.close();
+        log.close();
     }
 
     /**
@@ -131,17 +159,17 @@ final class Fence {
         }
     }
 
-    Node coordinatorOf(String transactionalId) {
+    private static BrokerLink connect(Brokers brokers, BrokerLink link, String transactionalId) {
         var request = new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData()
                 .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
                 .setCoordinatorKeys(List.of(transactionalId)));
         var found =
                 link.call(request, FindCoordinatorResponse.class).coordinators().get(0);
         Errors.forCode(found.errorCode()).maybeThrow();
-        return new Node(found.nodeId(), found.host(), found.port());
+        return new BrokerLink(brokers, new Node(found.nodeId(), found.host(), found.port()));
     }
 
-    private Optional<Producer> markAs(String transactionalId, BrokerLink coordinator) {
+    private Optional<Producer> markAs(String transactionalId) {
         var init = new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
                 .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
@@ -166,7 +194,7 @@ final class Fence {
             }
             // A coordinator that has lost its tail issues epochs a second time. Asking again raises them.
             if (issued.producerEpoch() > knownEpoch && knownEpoch < RETIRED_EPOCH) {
-                abortAnchor(transactionalId, coordinator, issued.producerId(), issued.producerEpoch());
+                abortAnchor(transactionalId, issued.producerId(), issued.producerEpoch());
                 known = producers();
                 ProducerState marked = requireLatest(known, issued.producerId(), issued.producerEpoch());
                 if (issued.producerEpoch() < RETIRED_EPOCH) {
@@ -178,7 +206,7 @@ final class Fence {
     }
 
     /** The first version of the transaction protocol puts our own epoch in the marker, so the sequence runs on past it. */
-    private void abortAnchor(String transactionalId, BrokerLink coordinator, long producerId, short epoch) {
+    private void abortAnchor(String transactionalId, long producerId, short epoch) {
         var add = AddPartitionsToTxnRequest.Builder.forClient(
                 transactionalId, producerId, epoch, List.of(topic.partition()));
         coordinator
@@ -210,7 +238,7 @@ final class Fence {
     private boolean isStuck(String transactionalId) {
         // In this order another's fence cannot make the partition seem ahead.
         List<ProducerState> known = producers();
-        TransactionDescription ending = describe(transactionalId);
+        var ending = describe(transactionalId);
         return isEnding(ending)
                 && find(known, ending.producerId())
                         .map(state -> state.producerEpoch() > ending.producerEpoch()
@@ -265,9 +293,19 @@ final class Fence {
                 .toList();
     }
 
-    private TransactionDescription describe(String transactionalId) {
-        return Brokers.await(
-                brokers.admin().describeTransactions(List.of(transactionalId)).description(transactionalId));
+    /** An ID that the coordinator does not know has no state. */
+    private DescribeTransactionsResponseData.TransactionState describe(String transactionalId) {
+        var request = new DescribeTransactionsRequest.Builder(
+                new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId)));
+        var answer = coordinator
+                .call(request, DescribeTransactionsResponse.class)
+                .data()
+                .transactionStates()
+                .get(0);
+        if (answer.errorCode() != Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
+            Errors.forCode(answer.errorCode()).maybeThrow();
+        }
+        return answer;
     }
 
     private static ProducerState requireLatest(List<ProducerState> known, long producerId, short epoch) {
@@ -287,8 +325,8 @@ final class Fence {
         return state.coordinatorEpoch().isPresent() && state.producerEpoch() < RETIRED_EPOCH;
     }
 
-    private static boolean isEnding(TransactionDescription transaction) {
-        return transaction.state() == TransactionState.PREPARE_ABORT
-                || transaction.state() == TransactionState.PREPARE_COMMIT;
+    private static boolean isEnding(DescribeTransactionsResponseData.TransactionState transaction) {
+        TransactionState state = TransactionState.parse(transaction.transactionState());
+        return state == TransactionState.PREPARE_ABORT || state == TransactionState.PREPARE_COMMIT;
     }
 }

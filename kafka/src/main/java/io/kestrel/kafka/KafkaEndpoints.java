@@ -17,13 +17,20 @@ public final class KafkaEndpoints implements BusAccess, AutoCloseable {
     private final Executor loop;
     private final Background background;
 
-    /** Starts to connect, while the node has yet to read its snapshot. Callbacks and {@code log} run on the loop. */
+    /**
+     * Blocks until a first fence would be quick, so that a node cannot be elected before. If Kafka does not answer, it gives up
+     * after a few seconds. Callbacks and {@code log} run on the loop.
+     */
     public KafkaEndpoints(KafkaSettings settings, Duration trimMargin, Executor loop, Consumer<String> log) {
-        this.brokers = new Brokers(settings);
+        this(new Brokers(settings), trimMargin, loop, log);
+        brokers.warmUp();
+    }
+
+    KafkaEndpoints(Brokers brokers, Duration trimMargin, Executor loop, Consumer<String> log) {
+        this.brokers = brokers;
         this.trimMargin = trimMargin;
         this.loop = loop;
         this.background = new Background(brokers, loop, log);
-        brokers.warmUp();
     }
 
     @Override

@@ -9,14 +9,12 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a stream to its topic. The loop's side only queues; {@link TopicWriter} has the protocol. */
 final class KafkaReceiver implements Receiver {
-    private static final long STAND_BY_MS = 10_000;
-    private static final long AFTER_SESSION_MS = 1_000;
+
     private static final long SESSION_GAP_MS = 50;
 
     /** After a refusal that takes an operator, whose repair needs room between two fences. */
@@ -27,21 +25,24 @@ final class KafkaReceiver implements Receiver {
 
     private final Brokers brokers;
     private final Executor loop;
+    private final Standby standby;
     private final TopicWriter writer;
     private final TopicKeeper keeper;
     private final BlockingQueue<Publication> waiting = new ArrayBlockingQueue<>(1);
     private volatile @Nullable Publication current;
     private @Nullable Publication latest;
-    private long standByMs;
-    private long inspectNs = System.nanoTime();
 
     KafkaReceiver(Brokers brokers, String stream, Executor loop, Background background) {
         this.brokers = brokers;
         this.loop = loop;
-        this.writer = new TopicWriter(brokers, stream);
+        this.standby = new Standby(brokers, stream);
+        this.writer = new TopicWriter(brokers, stream, standby);
         this.keeper = new TopicKeeper(brokers, stream);
         background.start("publish-" + stream, this::publishNext, () -> {});
-        background.start("trim-" + stream, this::trim, keeper::close);
+        background.start("trim-" + stream, this::tend, () -> {
+            standby.close();
+            keeper.close();
+        });
     }
 
     @Override
@@ -102,13 +103,7 @@ final class KafkaReceiver implements Receiver {
     }
 
     private void publishNext() throws InterruptedException {
-        Publication session = waiting.poll(standByMs, TimeUnit.MILLISECONDS);
-        if (session == null) {
-            standByMs = SESSION_GAP_MS;
-            writer.standBy();
-            standByMs = STAND_BY_MS;
-            return;
-        }
+        Publication session = waiting.take();
         try {
             writer.publish(session);
         } catch (KafkaException | KestrelException e) {
@@ -118,11 +113,10 @@ final class KafkaReceiver implements Receiver {
                 Thread.sleep(e instanceof KestrelException ? REFUSED_GAP_MS : SESSION_GAP_MS);
             }
         }
-        standByMs = AFTER_SESSION_MS;
     }
 
-    private void trim() throws InterruptedException {
-        Thread.sleep(TopicKeeper.ROUND_MS);
+    /** Whatever may wait for a slow broker, which on the publishing thread would hold up a fence. */
+    private void tend() throws InterruptedException {
         Publication session = current;
         if (session != null && session.isPublishing()) {
             try {
@@ -130,10 +124,9 @@ final class KafkaReceiver implements Receiver {
             } catch (KestrelException e) {
                 session.fail(brokers.explain(e));
             }
-        } else if (session == null && System.nanoTime() - inspectNs >= 0) {
-            // It asks every broker, so on the publishing thread a fence would wait for the slowest.
+        } else if (session == null && standby.renew()) {
             keeper.inspect();
-            inspectNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STAND_BY_MS);
         }
+        Thread.sleep(TopicKeeper.ROUND_MS);
     }
 }

@@ -37,9 +37,9 @@ final class LeaderLog implements AutoCloseable {
     private final BrokerLink link;
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
-    LeaderLog(KafkaSettings settings, Topics.Topic topic) {
+    LeaderLog(Brokers brokers, Topics.Topic topic) {
         this.topic = topic;
-        this.link = new BrokerLink(settings, topic.leader());
+        this.link = new BrokerLink(brokers, topic.leader());
         try {
             leaderEpoch = ask(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED)
                     .leaderEpoch();

@@ -191,7 +191,7 @@ final class Probe implements AutoCloseable {
         }
         boolean wasConnected = logs.containsKey(partition);
         LeaderLog log = logs.computeIfAbsent(
-                partition, absent -> new LeaderLog(brokers.settings(), new Topics(brokers).find(partition.topic())));
+                partition, absent -> new LeaderLog(brokers, new Topics(brokers).find(partition.topic())));
         try {
             return question.apply(log);
         } catch (RuntimeException e) {

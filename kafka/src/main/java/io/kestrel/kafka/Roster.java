@@ -28,7 +28,12 @@ final class Roster implements AutoCloseable {
     private static final long ASK_MS = 250;
 
     /** Where new clients start. A client that started from an earlier edition may be talking to a dropped broker. */
-    record Edition(int number, String servers) {}
+    record Edition(int number, String servers) {
+        /** False while it is only the configured addresses. */
+        boolean isAgreed() {
+            return number > 0;
+        }
+    }
 
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
@@ -36,7 +41,7 @@ final class Roster implements AutoCloseable {
     private final Map<Node, Set<Node>> lists = new HashMap<>();
     private final Set<Node> asked = new HashSet<>();
     private final CompletableFuture<Boolean> firstRound = new CompletableFuture<>();
-    private Set<Node> live = Set.of();
+    private volatile Set<Node> live = Set.of();
     private volatile Edition edition;
     private volatile boolean closed;
 
@@ -52,6 +57,15 @@ final class Roster implements AutoCloseable {
     Edition edition() {
         Brokers.await(firstRound);
         return edition;
+    }
+
+    boolean isLive(Node broker) {
+        for (Node listed : live) {
+            if (listed.id() == broker.id()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

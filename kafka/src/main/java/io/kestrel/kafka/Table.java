@@ -51,7 +51,7 @@ final class Table implements AutoCloseable {
         var batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(RecordBatch.NO_TIMESTAMP, key, value));
         if (writing == null) {
             Topics.Topic topic = new Topics(brokers).find(partition.topic());
-            writing = new Writing(topic, new BrokerLink(brokers.settings(), topic.leader()));
+            writing = new Writing(topic, new BrokerLink(brokers, topic.leader()));
         }
         try {
             BrokerLink.offsetOf(writing.link.call(BrokerLink.append(writing.topic, batch), ProduceResponse.class));

@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 
 /** A publisher's rounds beside its writing: how far consumers have come, and whether the topic is still sound. */
 final class TopicKeeper implements AutoCloseable {
@@ -25,7 +26,7 @@ final class TopicKeeper implements AutoCloseable {
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile List<String> notes = List.of();
     private volatile boolean tablesSound;
-    private volatile boolean inspected;
+    private @Nullable Publication inspected;
     private long rounds;
 
     TopicKeeper(Brokers brokers, String stream) {
@@ -42,9 +43,11 @@ final class TopicKeeper implements AutoCloseable {
         requireTail(session);
         session.onStillHeld();
         boolean sweep = ++rounds % ROUNDS_A_SWEEP == 0;
-        if (sweep || !inspected) {
+        // A fence may have rested on a follower's earlier look at the settings.
+        if (sweep || !session.equals(inspected)) {
             new Topics(brokers).checkStream(stream);
             inspect();
+            inspected = session;
         }
         if (!tablesSound) {
             return;
@@ -60,7 +63,7 @@ final class TopicKeeper implements AutoCloseable {
         watch.round(session, sweep);
     }
 
-    /** Looks at the settings that do not stop the stream. For any thread. */
+    /** Looks at the settings that do not stop the stream.  */
     void inspect() {
         var topics = new Topics(brokers);
         List<String> found = new ArrayList<>();
@@ -73,7 +76,6 @@ final class TopicKeeper implements AutoCloseable {
         }
         found.addAll(topics.notesOn(stream));
         notes = List.copyOf(found);
-        inspected = true;
     }
 
     /** As of the last round. For any thread. */

@@ -25,31 +25,26 @@ final class TopicWriter {
     private static final long WAKE_MS = 10;
 
     private final Brokers brokers;
-    private final String stream;
+    private final Standby standby;
     private final TopicPartition partition;
     private Optional<Epoch> latestSeen = Optional.empty();
 
     TopicWriter(Brokers brokers, String stream) {
-        this.brokers = brokers;
-        this.stream = stream;
-        this.partition = brokers.settings().partition(stream);
+        this(brokers, stream, new Standby(brokers, stream));
     }
 
-    /** Gets ready for the next fence, without disturbing whoever publishes now. */
-    void standBy() {
-        try (LeaderLog log = connect()) {
-            new Fence(brokers, log, () -> false).coordinatorOf(partition.topic());
-            var probe = new Probe(brokers, log);
-            probe.last(partition, probe.stableOffset(partition));
-        }
+    TopicWriter(Brokers brokers, String stream, Standby standby) {
+        this.brokers = brokers;
+        this.standby = standby;
+        this.partition = brokers.settings().partition(stream);
     }
 
     /** Publishes until the session is over. After an exception only the next session's tail tells what was written. */
     void publish(Publication session) throws InterruptedException {
         requireNotSuperseded(session.epoch());
-        try (LeaderLog log = connect()) {
-            var fence = new Fence(brokers, log, session::isOver);
-            Fence.Producer producer = fence.mark();
+        try (Fence fence = standby.take()) {
+            LeaderLog log = fence.log();
+            Fence.Producer producer = fence.mark(session::isOver);
             if (!session.confirmLeadership()) {
                 return;
             }
@@ -74,9 +69,9 @@ final class TopicWriter {
      * place to do so, so neither can write behind the other's back.
      */
     void appendAfterGap(Block block) {
-        try (LeaderLog log = connect()) {
-            var fence = new Fence(brokers, log, () -> false);
-            Fence.Producer producer = fence.mark();
+        try (Fence fence = standby.take()) {
+            LeaderLog log = fence.log();
+            Fence.Producer producer = fence.mark(() -> false);
             long endOffset = fence.seal(producer).offset();
             Optional<Probe.Tail> tail = new Probe(brokers, log).last(partition, endOffset);
             if (tail.isEmpty() || tail.get().position().id() < block.after().id()) {
@@ -91,10 +86,6 @@ final class TopicWriter {
                 }
             }
         }
-    }
-
-    private LeaderLog connect() {
-        return new LeaderLog(brokers.settings(), new Topics(brokers).checkStream(stream));
     }
 
     /** No quorum tells the leaders of two generations apart, but the tail does. Remembering it stops a duel. */

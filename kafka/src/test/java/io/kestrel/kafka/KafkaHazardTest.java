@@ -216,7 +216,8 @@ class KafkaHazardTest extends KafkaScenario {
         long usedUp = producers().get(0).producerId();
         var init = new InitProducerIdRequest.Builder(
                 new InitProducerIdRequestData().setTransactionalId(topic).setTransactionTimeoutMs(1_000));
-        try (var link = new BrokerLink(settings, new Node(1, "127.0.0.1", broker.port(1)))) {
+        try (var brokers = new Brokers(settings);
+                var link = new BrokerLink(brokers, new Node(1, "127.0.0.1", broker.port(1)))) {
             for (int epoch = 0; epoch < Fence.RETIRED_EPOCH; ) {
                 epoch = link.call(init, InitProducerIdResponse.class).data().producerEpoch();
             }

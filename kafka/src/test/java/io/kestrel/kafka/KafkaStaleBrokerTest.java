@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Chain;
 import io.kestrel.client.StreamReader;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.AfterAll;
@@ -148,6 +150,23 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         assertTopicIsHistoryThrough(400);
     }
 
+    @Test
+    void nobodyWaitsOutATimeoutForItsAnswerOnceItIsDropped() {
+        haveStaleLead(topic);
+        try (var brokers = new Brokers(settings)) {
+            await(() -> brokers.roster().isLive(nodeOf(STALE)), () -> "the brokers' list");
+            try (var log = new LeaderLog(brokers, new Topics(brokers).find(topic))) {
+                cutOff();
+                await(() -> !brokers.roster().isLive(nodeOf(STALE)), () -> "a list without it");
+                CLIENTS.holdNext(ApiKeys.LIST_OFFSETS);
+
+                assertThatThrownBy(log::end).hasMessage("Kafka has dropped broker " + STALE);
+            }
+        } finally {
+            CLIENTS.reset();
+        }
+    }
+
     /** The writer runs without a {@link TopicKeeper}, which would end its session at the first change of leader. */
     @Test
     void aWriterThatHasBeenQuietDoesNotWriteToALogThatHasLostEveryFence() throws IOException {
@@ -165,6 +184,7 @@ class KafkaStaleBrokerTest extends KafkaScenario {
             Brokers.daemon("quiet", writing).start();
             assertThat(fenced).succeedsWithin(TIMEOUT).isEqualTo(HISTORY.at(200));
             haveStaleCutItsLogAndLeadAgain(0);
+            await(() -> brokers.roster().isLive(nodeOf(STALE)), () -> "the writer to hear that it is back");
 
             session.append(HISTORY.block(200, 300));
 
@@ -243,8 +263,13 @@ class KafkaStaleBrokerTest extends KafkaScenario {
                 () -> "broker " + STALE + " to lead " + name);
     }
 
+    private Node nodeOf(int broker) {
+        return new Node(broker, "127.0.0.1", kafka.relayPort(broker));
+    }
+
     private int leaderKnownTo(int broker, String name) {
-        try (var link = new BrokerLink(settings, new Node(broker, "127.0.0.1", kafka.port(broker)))) {
+        try (var brokers = new Brokers(settings);
+                var link = new BrokerLink(brokers, nodeOf(broker))) {
             return link
                     .call(new MetadataRequest.Builder(List.of(name), false), MetadataResponse.class)
                     .topicMetadata()

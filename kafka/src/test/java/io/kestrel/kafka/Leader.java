@@ -41,7 +41,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
     private long sentId = -1;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
-        this.endpoints = new KafkaEndpoints(settings, Duration.ZERO, loop, event -> {});
+        this.endpoints = new KafkaEndpoints(new Brokers(settings), Duration.ZERO, loop, event -> {});
         this.receiver = endpoints.receiver(stream);
         this.history = history;
         this.epoch = new Epoch(settings.cluster(), generation, term);
