@@ -132,6 +132,7 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         settings.put("key.serializer", ByteArraySerializer.class);
         settings.put("value.serializer", ByteArraySerializer.class);
         settings.put("send.buffer.bytes", -1);
+        settings.put("receive.buffer.bytes", -1);
         return new ProducerConfig(settings);
     }
 
@@ -158,7 +159,7 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         settings.put("isolation.level", "read_committed");
         settings.put("auto.offset.reset", "none");
         settings.put("allow.auto.create.topics", false);
-        settings.put("max.poll.records", TopicReader.BLOCK_MESSAGES);
+
         settings.put("fetch.max.wait.ms", fetchWaitMs);
         settings.put("max.partition.fetch.bytes", fetchBytes);
         settings.put("receive.buffer.bytes", -1);

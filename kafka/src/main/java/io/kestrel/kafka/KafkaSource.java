@@ -32,7 +32,7 @@ final class KafkaSource implements Source {
     private final AtomicLong consumedId = new AtomicLong();
     private volatile @Nullable Reading wanted;
     private @Nullable Reading begun;
-    private boolean connected;
+    private long standByNs = System.nanoTime();
     private boolean failed;
     private long committedId;
     private long committedNs;
@@ -76,9 +76,9 @@ final class KafkaSource implements Source {
     @SuppressWarnings("ReferenceEquality") // Each call of readAfter is a reading of its own.
     private void readNext() throws InterruptedException {
         Reading reading = wanted;
-        if (reading == null && !connected) {
+        if (reading == null && System.nanoTime() - standByNs >= 0) {
             reader.standBy();
-            connected = true;
+            standByNs = System.nanoTime() + Standby.RENEW_NS;
         }
         if (reading != null && reading != begun) {
             begun = reading;

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -17,18 +18,22 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic as one broker holds it in one spell as its leader, on one connection. Every read names that leader epoch, and
  * a broker cuts its log only as a follower. So all answers are of one log, which has only grown. For one thread.
  */
 final class LeaderLog implements AutoCloseable {
-    private static final int FETCH_WAIT_MS = 50;
-    private static final int FETCH_BYTES = 64 << 10;
+    private static final int LOOK_WAIT_MS = 50;
+    private static final int LOOK_BYTES = 64 << 10;
+    private static final int FOLLOW_WAIT_MS = 500;
+    private static final int FOLLOW_BYTES = 1 << 20;
 
     /** The committed records of one fetch, and where the next should start. */
     record Page(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {}
@@ -36,6 +41,7 @@ final class LeaderLog implements AutoCloseable {
     private final Topics.Topic topic;
     private final BrokerLink link;
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+    private boolean following;
 
     LeaderLog(Brokers brokers, Topics.Topic topic) {
         this.topic = topic;
@@ -69,7 +75,38 @@ final class LeaderLog implements AutoCloseable {
 
     /** Waits a moment if nothing from that offset on is committed yet. */
     Page read(long fromOffset) {
-        FetchResponseData.PartitionData fetched = fetch(fromOffset);
+        return pageOf(fromOffset, link.call(fetch(fromOffset, LOOK_WAIT_MS, LOOK_BYTES), FetchResponse.class));
+    }
+
+    /**
+     * As {@link #read}, for one who follows the log: it takes larger pages, and null means that none has come in time. Its
+     * request then stays open, so nothing but the same call may come next.
+     */
+    @Nullable
+    Page follow(long fromOffset, long waitMs) {
+        if (!following) {
+            link.send(fetch(fromOffset, FOLLOW_WAIT_MS, FOLLOW_BYTES));
+            following = true;
+        }
+        AbstractResponse answer = link.poll(waitMs);
+        if (answer == null) {
+            return null;
+        }
+        following = false;
+        return pageOf(fromOffset, (FetchResponse) answer);
+    }
+
+    boolean isFollowing() {
+        return following;
+    }
+
+    @Override
+    public void close() {
+        link.close();
+    }
+
+    private Page pageOf(long fromOffset, FetchResponse answer) {
+        FetchResponseData.PartitionData fetched = partitionOf(fromOffset, answer);
         List<FetchResponseData.AbortedTransaction> toCome =
                 new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
         Set<Long> aborting = new HashSet<>();
@@ -77,11 +114,13 @@ final class LeaderLog implements AutoCloseable {
         long nextOffset = fromOffset;
         for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
             batch.ensureValid();
-            var begun = toCome.stream()
-                    .filter(aborted -> aborted.firstOffset() <= batch.lastOffset())
-                    .toList();
-            begun.forEach(aborted -> aborting.add(aborted.producerId()));
-            toCome.removeAll(begun);
+            for (var next = toCome.iterator(); next.hasNext(); ) {
+                FetchResponseData.AbortedTransaction aborted = next.next();
+                if (aborted.firstOffset() <= batch.lastOffset()) {
+                    aborting.add(aborted.producerId());
+                    next.remove();
+                }
+            }
             if (batch.isControlBatch()) {
                 aborting.remove(batch.producerId());
             } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
@@ -96,14 +135,11 @@ final class LeaderLog implements AutoCloseable {
         return new Page(records, nextOffset);
     }
 
-    @Override
-    public void close() {
-        link.close();
-    }
-
     private ConsumerRecord<ByteBuffer, ByteBuffer> asConsumed(Record record) {
         var consumed = new ConsumerRecord<>(topic.name(), 0, record.offset(), record.key(), record.value());
-        List.of(record.headers()).forEach(consumed.headers()::add);
+        for (Header header : record.headers()) {
+            consumed.headers().add(header);
+        }
         return consumed;
     }
 
@@ -123,10 +159,10 @@ final class LeaderLog implements AutoCloseable {
         return answer;
     }
 
-    private FetchResponseData.PartitionData fetch(long fromOffset) {
+    private FetchRequest.SimpleBuilder fetch(long fromOffset, int waitMs, int bytes) {
         var request = new FetchRequestData()
                 .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-                .setMaxWaitMs(FETCH_WAIT_MS)
+                .setMaxWaitMs(waitMs)
                 .setMinBytes(1)
                 .setTopics(List.of(new FetchRequestData.FetchTopic()
                         .setTopic(topic.name())
@@ -134,8 +170,11 @@ final class LeaderLog implements AutoCloseable {
                         .setPartitions(List.of(new FetchRequestData.FetchPartition()
                                 .setCurrentLeaderEpoch(leaderEpoch)
                                 .setFetchOffset(fromOffset)
-                                .setPartitionMaxBytes(FETCH_BYTES)))));
-        FetchResponse answer = link.call(new FetchRequest.SimpleBuilder(request), FetchResponse.class);
+                                .setPartitionMaxBytes(bytes)))));
+        return new FetchRequest.SimpleBuilder(request);
+    }
+
+    private FetchResponseData.PartitionData partitionOf(long fromOffset, FetchResponse answer) {
         answer.error().maybeThrow();
         if (answer.data().responses().isEmpty()) {
             // So a broker answers a client that is over its quota.

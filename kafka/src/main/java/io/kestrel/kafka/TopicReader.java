@@ -8,11 +8,12 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +23,20 @@ import org.jspecify.annotations.Nullable;
  * that again if Kafka loses and regains its tail. For one thread at a time.
  */
 final class TopicReader implements AutoCloseable {
-    static final int BLOCK_MESSAGES = 2048;
-
-    private static final int FETCH_WAIT_MS = 100;
-    private static final int FETCH_BYTES = 1 << 20;
+    private static final int BLOCK_MESSAGES = 2048;
 
     private final Brokers brokers;
     private final String stream;
     private final TopicPartition partition;
     private final Landmarks landmarks;
-    private final Probe probe;
+
     private final Writer messages = new Writer();
-    private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+    private final Deque<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = new ArrayDeque<>();
+    private @Nullable LeaderLog log;
     private Roster.@Nullable Edition edition;
     private Chain chain = Chain.after(0);
     private boolean placed;
+    private long nextOffset;
     private long gapOffset = -1;
 
     TopicReader(Brokers brokers, String stream, Landmarks landmarks) {
@@ -44,7 +44,6 @@ final class TopicReader implements AutoCloseable {
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
         this.landmarks = landmarks;
-        this.probe = new Probe(brokers);
     }
 
     void moveTo(Chain from) {
@@ -53,10 +52,17 @@ final class TopicReader implements AutoCloseable {
         gapOffset = -1;
     }
 
-    /** Connects, so that the first poll after a failover need not. */
+    /** Stays connected and practises finding a place, so that the first poll after a failover has little to do. */
     void standBy() {
-        consumer().beginningOffsets(List.of(partition));
-        probe.last(partition, probe.stableOffset(partition));
+        placed = false;
+        try {
+            var probe = new Probe(brokers, log());
+            probe.last(partition, probe.stableOffset(partition))
+                    .ifPresent(tail -> probe.offsetOf(partition, tail.position().id()));
+        } catch (KafkaException e) {
+            close();
+            throw e;
+        }
     }
 
     /**
@@ -67,45 +73,59 @@ final class TopicReader implements AutoCloseable {
     @Nullable
     Block poll(Duration wait) {
         try {
-            KafkaConsumer<ByteBuffer, ByteBuffer> reading = consumer();
+            LeaderLog reading = log();
             if (!placed) {
-                reading.seek(partition, probe.offsetOf(partition, chain.lastId() + 1));
+                fetched.clear();
+                nextOffset = new Probe(brokers, reading).offsetOf(partition, chain.lastId() + 1);
                 placed = true;
             }
-            return take(reading, wait);
+            if (fetched.isEmpty()) {
+                fetch(reading, wait);
+            }
+            return take(reading);
         } catch (InvalidOffsetException | RetriableException e) {
-            placed = false;
+            close();
             LockSupport.parkNanos(wait.toNanos());
             return null;
+        } catch (KafkaException e) {
+            close();
+            throw e;
         }
     }
 
     @Override
     public void close() {
-        probe.close();
-        if (consumer != null) {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
-            consumer = null;
+        placed = false;
+        if (log != null) {
+            log.close();
+            log = null;
         }
     }
 
-    private KafkaConsumer<ByteBuffer, ByteBuffer> consumer() {
+    private LeaderLog log() {
         Roster.Edition latest = brokers.edition();
-        if (consumer == null || !latest.equals(edition)) {
+        if (log == null || !latest.equals(edition) || (!placed && log.isFollowing())) {
             close();
             edition = latest;
-            placed = false;
-            consumer = brokers.consumer(latest, FETCH_WAIT_MS, FETCH_BYTES);
-            consumer.assign(List.of(partition));
+            log = new LeaderLog(brokers, new Topics(brokers).find(partition.topic()));
         }
-        return consumer;
+        return log;
     }
 
-    private @Nullable Block take(KafkaConsumer<ByteBuffer, ByteBuffer> reading, Duration wait) {
+    private void fetch(LeaderLog reading, Duration wait) {
+        LeaderLog.Page page = reading.follow(nextOffset, wait.toMillis());
+        if (page != null) {
+            fetched.addAll(page.records());
+            nextOffset = page.nextOffset();
+        }
+    }
+
+    private @Nullable Block take(LeaderLog reading) {
         Entry first = null;
         Entry last = null;
         messages.clear();
-        for (var record : reading.poll(wait)) {
+        for (int left = BLOCK_MESSAGES; left > 0 && !fetched.isEmpty(); left--) {
+            var record = fetched.removeFirst();
             Entry entry = Entry.decode(record);
             if (entry == null || (last == null && entry.last().id() <= chain.lastId())) {
                 continue;
@@ -117,10 +137,10 @@ final class TopicReader implements AutoCloseable {
                 last = entry;
                 messages.bytes(entry.message());
             } else if (last == null) {
-                onGap(entry);
+                onGap(new Probe(brokers, reading), entry);
                 return null;
             } else {
-                reading.seek(partition, entry.offset());
+                fetched.addFirst(record);
                 break;
             }
         }
@@ -136,7 +156,7 @@ final class TopicReader implements AutoCloseable {
     }
 
     /** The offsets may have shifted under us. The gap is real only if a fresh search ends at it too. */
-    private void onGap(Entry next) {
+    private void onGap(Probe probe, Entry next) {
         placed = false;
         if (next.offset() != gapOffset) {
             gapOffset = next.offset();
