@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
+import io.kestrel.kafka.LocalKafka;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class PreviousReleaseTest {
     void eachReleaseLeadsTheOtherAndInstallsItsSnapshotsAndThenTheNewRulesStart(@TempDir Path dir) throws IOException {
         PreviousRelease old = new PreviousRelease();
         try (TestCluster local = new TestCluster(dir)) {
-            create(old, local);
+            create(old, local, "");
             try (OpenEndedLoad load = new OpenEndedLoad(local, FIRST_REQUESTS)) {
                 local.ok("restart gateway-1 ledger-1");
                 // Members "a" move to the new release, on the old one's snapshots.
@@ -75,17 +77,61 @@ class PreviousReleaseTest {
                 load.finishAndCheck();
             }
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,550,0");
-            local.ok("verify");
-            try (Cluster cluster = local.open()) {
-                for (NodeConfig node : cluster.config().nodes()) {
-                    assertThat(cluster.process(node.name()).log()).content().doesNotContain("diverged", "ALARM");
+            verify(local);
+        }
+    }
+
+    /** The releases fence differently, and each must read what the other leaves in the topics and the consumers' tables. */
+    @Test
+    void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(@TempDir Path dir, @TempDir Path brokers)
+            throws IOException {
+        PreviousRelease old = new PreviousRelease();
+        List<String> groups = List.of("oms-1", "matching-1");
+        try (LocalKafka kafka = LocalKafka.on(brokers, 3);
+                TestCluster local = new TestCluster(dir)) {
+            kafka.startAll(false, "");
+            create(old, local, " --kafka " + kafka.bootstrap());
+            try (OpenEndedLoad load = new OpenEndedLoad(local, 2_000)) {
+                for (String node : List.of("gateway-1", "ledger-1", "oms-1-a", "matching-1-a")) {
+                    local.ok("restart " + node);
                 }
+                // Each pairing of the results' publisher and their reader, which also publishes trades and changes.
+                for (String leader :
+                        List.of("oms-1-b", "matching-1-b", "matching-1-a", "oms-1-a", "matching-1-b", "oms-1-b")) {
+                    local.ok("handover " + leader.substring(0, leader.length() - 2) + " --to " + leader);
+                    local.ok("deposit --account 20 --asset 0 --amount 100 --id " + UUID.randomUUID());
+                    awaitPublished(local, load);
+                    assertThat(old.runsIn(local.process(leader).pid().orElseThrow()))
+                            .isEqualTo(leader.endsWith("-b"));
+                }
+                for (String group : groups) {
+                    local.ok("restart " + group + "-b");
+                    local.ok("restart " + group + "-c");
+                    awaitNewestRules(local, group);
+                    awaitPublished(local, load);
+                }
+                local.ok("restart gateway-2 ledger-2 ledger-3");
+                assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
+                load.finishAndCheck();
+            }
+            assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,600,0");
+            verify(local);
+        }
+    }
+
+    private static void verify(TestCluster local) throws IOException {
+        local.ok("verify");
+        try (Cluster cluster = local.open()) {
+            for (NodeConfig node : cluster.config().nodes()) {
+                assertThat(cluster.process(node.name()).log()).content().doesNotContain("diverged", "ALARM");
             }
         }
     }
 
-    private static void create(PreviousRelease old, TestCluster local) throws IOException {
-        old.ok(local, "create --hosts 127.0.0.1 --instruments 4 --accounts 20 --gateways 2 --port " + local.port());
+    private static void create(PreviousRelease old, TestCluster local, String options) throws IOException {
+        old.ok(
+                local,
+                "create --hosts 127.0.0.1 --instruments 4 --accounts 20 --gateways 2 --port " + local.port() + options);
         Path file = Cluster.fileIn(local.dir());
         Files.writeString(
                 file,
@@ -127,6 +173,19 @@ class PreviousReleaseTest {
                                 .filter(node -> node.config().isReplica())
                                 .allMatch(node ->
                                         replica(node).appliedIndex() > requireNonNull(committed.get(node.group()))));
+    }
+
+    /** Also waits until every consumer of every published stream has committed what has been produced by now. */
+    private static void awaitPublished(TestCluster local, OpenEndedLoad load) throws IOException {
+        ClusterStatus before = awaitAgreement(local, load);
+        for (String stream : List.of("results-1", "trades-1", "changes-1")) {
+            long producedId = before.stream(stream).orElseThrow().lastId();
+            local.awaitStatus(
+                    "every consumer of " + stream + " to commit ID " + producedId,
+                    status -> status.stream(stream)
+                            .filter(now -> now.consumedId() >= producedId)
+                            .isPresent());
+        }
     }
 
     private static boolean isHealthy(ClusterStatus status) {
