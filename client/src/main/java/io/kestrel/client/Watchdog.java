@@ -39,6 +39,10 @@ final class Watchdog implements Runnable {
         }
     }
 
+    boolean isRunning() {
+        return running;
+    }
+
     void heard() {
         gatewayFrames.increment();
     }

@@ -41,6 +41,10 @@ final class FrameReader {
         }
     }
 
+    long touch() {
+        return length;
+    }
+
     void release() {
         if (partial != null) {
             partial.release();
