@@ -89,11 +89,6 @@ final class GatewayConnection implements Link.Listener {
         }
     }
 
-    @Override
-    public long touch(Link from) {
-        return pulse.touch() + session.unanswered() + (watchdog.isRunning() ? 1 : 0);
-    }
-
     private void beat() {
         link.send(loop.out.clear().u8(TraderMessage.REQUESTS).view());
     }

@@ -39,10 +39,6 @@ public final class Pulse implements Runnable {
         unheardTicks = 0;
     }
 
-    public long touch() {
-        return unsentTicks;
-    }
-
     public void sent() {
         unsentTicks = 0;
     }

@@ -39,10 +39,6 @@ final class Watchdog implements Runnable {
         }
     }
 
-    boolean isRunning() {
-        return running;
-    }
-
     void heard() {
         gatewayFrames.increment();
     }

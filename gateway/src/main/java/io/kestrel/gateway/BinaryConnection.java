@@ -130,15 +130,6 @@ final class BinaryConnection implements TraderPort {
     }
 
     @Override
-    public long touch() {
-        return link.queuedBytes() + (pulse == null ? 0 : pulse.touch());
-    }
-
-    long touchInput() {
-        return (session == null ? 0 : session.touchInput()) + (pulse == null ? 0 : pulse.touch());
-    }
-
-    @Override
     public void pauseReads(boolean paused) {
         requireNonNull(pulse).setDeaf(paused);
         link.pauseReads(paused);

@@ -99,12 +99,6 @@ public final class Gateway {
             }
         }
 
-        @Override
-        public long touch(Link link) {
-            BinaryConnection trader = traders.get(link);
-            return trader == null ? 0 : trader.touchInput();
-        }
-
         private void sendStatus(Link link) {
             long nowNs = platform.nanoTime();
             Allowance allowance =

@@ -59,10 +59,6 @@ public interface Link {
     interface Listener {
         void onOpen(Link link);
 
-        default long touch(Link link) {
-            return 0;
-        }
-
         /**
          * The frame starts at offset 0, fills the buffer and is valid only during this call. Throwing
          * {@link MalformedException} logs the cause and closes this link; it does not stop the process.

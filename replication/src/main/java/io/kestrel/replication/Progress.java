@@ -147,7 +147,7 @@ final class Progress {
     }
 
     private boolean isResting(long nowNs) {
-        return spare && nowNs - spareTurnNs < 0 && io.kestrel.platform.real.Variant.get("spare", 1) > 0;
+        return spare && nowNs - spareTurnNs < 0;
     }
 
     private void takeTurn(long nowNs) {

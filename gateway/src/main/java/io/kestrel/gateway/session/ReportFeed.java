@@ -28,11 +28,6 @@ final class ReportFeed implements Reading.Sink {
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
 
     private State state = State.IDLE;
-    private static final int LOOK_AHEAD = 64;
-    private final ReportReader lookAhead = new ReportReader();
-    private final int[] comingAccounts = new int[LOOK_AHEAD];
-    private final Session[] coming = new Session[LOOK_AHEAD];
-    long touched;
     private long lastId;
     private long usedNs;
 
@@ -113,12 +108,7 @@ final class ReportFeed implements Reading.Sink {
 
     @Override
     public void onReports(ReportReader reports) {
-        boolean ahead = io.kestrel.platform.real.Variant.get("ra", 0) > 0;
-        lookAhead.wrap(reports);
-        for (int read = 0; reports.next(); read++) {
-            if (ahead && read % LOOK_AHEAD == 0) {
-                prefetch();
-            }
+        while (reports.next()) {
             lastId = reports.id() - 1;
             for (Session session = sessions.get(reports.account()); session != null; session = session.older) {
                 session.onReport(reports);
@@ -132,21 +122,6 @@ final class ReportFeed implements Reading.Sink {
         platform.log("closing a group's sessions: " + cause.getMessage());
         state = State.IDLE;
         closeAll(String.valueOf(cause.getMessage()));
-    }
-
-    private void prefetch() {
-        int count = 0;
-        while (count < LOOK_AHEAD && lookAhead.next()) {
-            comingAccounts[count++] = lookAhead.account();
-        }
-        for (int i = 0; i < count; i++) {
-            coming[i] = sessions.get(comingAccounts[i]);
-        }
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += coming[i] == null ? 0 : coming[i].touch();
-        }
-        touched = sum;
     }
 
     private void follow(OmsReply reply) {

@@ -22,10 +22,6 @@ final class ReportReader {
         id = reports.after().id();
     }
 
-    void wrap(ReportReader other) {
-        block.wrap(other.block.buffer(), other.block.position(), other.block.remaining());
-    }
-
     boolean next() {
         if (block.remaining() == 0) {
             return false;

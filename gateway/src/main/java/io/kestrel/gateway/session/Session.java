@@ -286,14 +286,6 @@ public final class Session {
         }
     }
 
-    public long touchInput() {
-        return lastRequest + (lane == null ? 0 : lane.touch());
-    }
-
-    long touch() {
-        return answeredRequest + (delivery == null ? 0 : delivery.latestId()) + port.touch();
-    }
-
     void onReport(ReportReader reader) {
         if (closed) {
             return;

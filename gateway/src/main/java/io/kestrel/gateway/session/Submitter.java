@@ -205,10 +205,6 @@ final class Submitter implements GroupLink.Listener {
             return true;
         }
 
-        long touch() {
-            return session + roundLeftBytes;
-        }
-
         void onWaste() {
             share.onWaste();
             if (!closed && share.isWasteful()) {

@@ -40,10 +40,6 @@ public interface TraderPort {
     /** Bytes that are on their way to the trader. */
     long queuedBytes();
 
-    default long touch() {
-        return 0;
-    }
-
     /** A paused port may still deliver what it has read. */
     void pauseReads(boolean paused);
 }

@@ -4,7 +4,6 @@ import io.kestrel.lab.check.CheckedRecord;
 import io.kestrel.lab.load.Samples;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
-import io.kestrel.platform.real.Variant;
 import io.kestrel.protocol.EntryTimes;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
@@ -92,45 +91,12 @@ public final class Stages {
                 long readUs = request.answeredUs();
                 long lateUs = samples.readLateUs(request.account(), request.number());
                 path.passes(receipted, request.sequence());
-                path.at(Math.max(path.last(), readUs - lateUs)).at(readUs).at(request.account()).addTo(answers);
+                path.at(Math.max(path.last(), readUs - lateUs)).at(readUs).addTo(answers);
             }
         });
         List<String> lines = new ArrayList<>(describe("trade", TO_TRADE, trades));
         lines.addAll(describe("answer", TO_ANSWER, answers));
-        if (System.getenv("KESTREL_PATHS") != null) {
-            try {
-                java.nio.file.Files.write(
-                        java.nio.file.Path.of(System.getenv("KESTREL_PATHS")),
-                        answers.stream().map(path -> startUs + " " + Arrays.toString(path)).toList());
-            } catch (java.io.IOException e) {
-                throw new java.io.UncheckedIOException(e);
-            }
-        }
-        for (int v = 0; v < Variant.NAMES.size(); v++) {
-            int variant = v;
-            var own = java.util.stream.Stream.of(trades, answers)
-                    .map(all -> all.stream()
-                            .filter(path -> Variant.at((startUs + path[0]) * 1_000) == variant)
-                            .toList())
-                    .toList();
-            lines.add(String.format(
-                    "variant %-36s trade %s answer %s lag %s in %s back %s read %s",
-                    Variant.NAMES.get(v),
-                    spread(own.get(0), 0, 15),
-                    spread(own.get(1), 0, 12),
-                    spread(own.get(1), 0, 1),
-                    spread(own.get(1), 0, 2),
-                    spread(own.get(1), 10, 12),
-                    spread(own.get(1), 11, 12)));
-        }
         return lines;
-    }
-
-    private static String spread(List<long[]> paths, int from, int to) {
-        long[] us = paths.stream().mapToLong(path -> path[to] - path[from]).sorted().toArray();
-        return us.length == 0
-                ? "-"
-                : String.format("%.2f/%.1f/%.1f", us[us.length / 2] / 1e3, us[us.length * 99 / 100] / 1e3, us[(int) (us.length * 0.999)] / 1e3);
     }
 
     private @Nullable Path toMatching(CheckedRecord.Accepted request, Samples samples, long fromUs, long untilUs) {

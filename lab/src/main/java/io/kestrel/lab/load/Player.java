@@ -5,8 +5,6 @@ import io.kestrel.lab.Together;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.EventLoop;
-import io.kestrel.platform.real.Variant;
-import io.kestrel.platform.real.Writers;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -55,12 +53,10 @@ public final class Player {
                 System.gc();
             }
         };
-        Writers writers = new Writers("writer", Variant.get("writers", 2));
         tapes.forEach((index, tape) -> {
             EventLoop loop =
                     EventLoop.client("lane-" + index, cluster.secrets().clientTls(), Lane.READS_PER_TURN, Player::fail);
             Lane lane = new Lane(index, tape, inOrder, scoreboard, loop, target, onConnected);
-            loop.execute(() -> loop.shareWrites(writers));
             loop.execute(() -> loop.add(lane));
             loops.add(loop);
             lanes.add(lane);

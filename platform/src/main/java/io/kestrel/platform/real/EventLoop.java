@@ -163,11 +163,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         pace.set(intervalNs);
     }
 
-    /** Has other threads help when many sockets are to be written at once. Called on the loop. */
-    public void shareWrites(Writers writers) {
-        network.unwritten.shareWith(writers);
-    }
-
     /**
      * Has connections to this machine come from another of its loopback addresses. Linux is slow to find a free port once
      * one address has 14,000 connections to a server. Called on the loop.
@@ -303,17 +298,16 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private boolean turn(boolean busy) {
         long polledNs = nanoTime();
         if (!busy) {
-            network.unwritten.helpUntil(pace.nextPollNs());
-            pace.rest(network.unwritten.help);
+            pace.rest();
         }
-        int events = !busy && (lingers || Variant.get("linger", 0) > 0 && !Thread.currentThread().getName().matches(".*(text|ledger|client).*")) ? pollUntil(polledNs + LINGER_NS) : 0;
+        int events = !busy && lingers ? pollUntil(polledNs + LINGER_NS) : 0;
         if (events == 0) {
-            events = poll(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
+            events = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
         }
         boolean workLeft = events >= readsPerTurn;
         // However long the rest of a turn takes, input that waits gets a third of the time.
         while (workLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
-            workLeft = poll(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+            workLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
         }
         long nowNs = nanoTime();
         readNs = nowNs;
@@ -323,7 +317,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         pace.onPolled(nowNs, workLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
-            poll(DO_NOT_BLOCK, TASK_SLICE_NS);
+            io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
             nowNs = nanoTime();
         }
 
@@ -331,10 +325,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             workLeft |= cycles.get(i).run(nowNs);
         }
         if (!failed) {
-            workLeft |= network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
-        }
-        if (!failed && !running) {
-            network.unwritten.writeAll();
+            workLeft |= network.flush(!running) && network.flushUntil(pace.nextPollNs());
         }
         pace.onWorked(nowNs, nanoTime());
         return workLeft;
@@ -342,34 +333,12 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @SuppressWarnings("ThreadPriorityCheck")
     private int pollUntil(long deadlineNs) {
-        int events = poll(DO_NOT_BLOCK, TASK_SLICE_NS);
+        int events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
         while (events == 0 && nanoTime() - deadlineNs < 0) {
             // A thread that this loop has just woken, such as the log's, is often queued on this very core.
             Thread.yield();
-            events = poll(DO_NOT_BLOCK, TASK_SLICE_NS);
+            events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
         }
-        return events;
-    }
-
-    boolean defers;
-    final TcpSocket[] ready = new TcpSocket[1024];
-    final io.netty.channel.epoll.EpollIoOps[] readyOps = new io.netty.channel.epoll.EpollIoOps[1024];
-    int readyCount;
-    long touched;
-
-    private int poll(long blockNs, long sliceNs) {
-        defers = Variant.get("ia", 0) > 0;
-        int events = io.run(blockNs, sliceNs);
-        defers = false;
-        long sum = 0;
-        for (int i = 0; i < readyCount; i++) {
-            sum += ready[i].touch();
-        }
-        touched = sum;
-        for (int i = 0; i < readyCount; i++) {
-            ready[i].dispatch(readyOps[i]);
-        }
-        readyCount = 0;
         return events;
     }
 

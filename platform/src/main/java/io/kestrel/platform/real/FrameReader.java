@@ -41,10 +41,6 @@ final class FrameReader {
         }
     }
 
-    long touch() {
-        return length;
-    }
-
     void release() {
         if (partial != null) {
             partial.release();

@@ -26,13 +26,11 @@ final class Pace {
 
     /** Whether the loop must not block either. */
     boolean isSpinning() {
-        return spinning && Variant.get("spin", 1) > 0;
+        return spinning;
     }
 
     void onPolled(long nowNs, boolean inputLeft) {
-        long paceNs = Variant.get("pace", (int) (intervalNs / 1000)) * (intervalNs > 0 ? 1000L : 0);
-        long savedNs = Math.min(Math.max(0, nowNs - nextPollNs), Variant.get("saved", 0) * paceNs);
-        nextPollNs = nowNs - savedNs + (inputLeft ? 0 : paceNs);
+        nextPollNs = inputLeft ? nowNs : nowNs + intervalNs;
     }
 
     /** Counts time that went to duty cycles and sending, which is most of a busy loop's work. */
@@ -45,21 +43,13 @@ final class Pace {
         }
     }
 
-    void rest(Runnable idle) {
+    void rest() {
         long leftNs = nextPollNs - System.nanoTime();
-        boolean spinning = isSpinning();
-        boolean yields = spinning && Variant.get("spin", 1) >= 2;
-        boolean helps = Variant.get("spin", 1) == 3;
         if (!spinning && leftNs > 0) {
             LockSupport.parkNanos(leftNs);
         }
         // No spin-wait hint: a hypervisor takes it for a chance to give the core away.
         while (spinning && leftNs > 0) {
-            if (helps) {
-                idle.run();
-            } else if (yields) {
-                Thread.yield();
-            }
             leftNs = nextPollNs - System.nanoTime();
         }
     }

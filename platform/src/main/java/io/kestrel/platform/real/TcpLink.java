@@ -190,17 +190,9 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         requireNonNull(wire).flush();
     }
 
-    void flushInto(WriteBatch batch) {
-        dirty = false;
-        requireNonNull(wire).flushInto(batch);
-    }
-
-    /** Its unhurried frames have waited their turn, unless a later frame has taken them along. */
-    void hurry() {
+    void flushUnhurried() {
         unhurried = false;
-        if (queuedBytes() > 0) {
-            wantFlush();
-        }
+        requireNonNull(wire).flush();
     }
 
     void abort(String cause) {
@@ -224,11 +216,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         } catch (RuntimeException e) {
             fail(e);
         }
-    }
-
-    @Override
-    public long touch() {
-        return reader.touch() + listener.touch(this);
     }
 
     @Override

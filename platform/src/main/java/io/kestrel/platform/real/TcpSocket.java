@@ -59,9 +59,6 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     /** {@code readable} is also true at the end of the input and after an error, whatever is being watched. */
     abstract void onReady(boolean readable, boolean writable);
 
-    /** Called once, while the descriptor is still open. */
-    void beforeClose() {}
-
     /** Called once, after the descriptor has been closed. */
     void onClosed() {}
 
@@ -98,23 +95,8 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     @Override
     public final void handle(IoRegistration ignored, IoEvent event) {
         EpollIoOps ready = ((EpollIoEvent) event).ops();
-        if (loop.defers) {
-            loop.ready[loop.readyCount] = this;
-            loop.readyOps[loop.readyCount++] = ready;
-        } else {
-            dispatch(ready);
-        }
-    }
-
-    long touch() {
-        return 0;
-    }
-
-    final void dispatch(EpollIoOps ready) {
         try {
-            if (isOpen()) {
-                onReady(ready.value() != EpollIoOps.EPOLLOUT.value(), ready.contains(EpollIoOps.EPOLLOUT));
-            }
+            onReady(ready.value() != EpollIoOps.EPOLLOUT.value(), ready.contains(EpollIoOps.EPOLLOUT));
         } catch (Throwable failure) {
             loop.fail(failure);
         }
@@ -124,7 +106,6 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     @Override
     public final void close() {
         if (isOpen()) {
-            beforeClose();
             if (registration != null) {
                 registration.cancel();
             }
