@@ -66,13 +66,17 @@ final class LedgerCheck {
                 checkStream(status, stream, end);
             }
         }
-        if (!losses.isEmpty()) {
-            throw new BrokenPromiseException("every ledger that answers has lost " + String.join(", and ", losses));
-        }
+        requireNone(losses);
         if (checked.keySet().containsAll(Ledgers.streams(cluster.config()))) {
             checkBalances(atRest);
         } else if (!Ledgers.all(cluster.config()).isEmpty()) {
             findings.accept("not checked: the ledger's balances, as no ledger of some stream could be compared");
+        }
+    }
+
+    private static void requireNone(List<String> losses) {
+        if (!losses.isEmpty()) {
+            throw new BrokenPromiseException("every ledger that answers has lost " + String.join(", and ", losses));
         }
     }
 
@@ -178,6 +182,7 @@ final class LedgerCheck {
         List<OmsClient> groups = cluster.venue().groups();
         Books books = Books.read(
                 (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), groups.size());
+        requireNone(books.losses());
         long holdings = new BalanceComparison(books, atRest)
                 .run(
                         groups.size(),

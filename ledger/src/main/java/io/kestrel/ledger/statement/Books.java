@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Books {
     private final List<Long2LongHashMap> groups = new ArrayList<>();
     private final List<Correction> corrections = new ArrayList<>();
+    private final List<String> losses = new ArrayList<>();
 
     /** An opening after a loss, and how many holdings it states otherwise than the record before it does. */
     public record Correction(int omsGroup, Instant time, String cause, long holdings) {}
@@ -57,10 +58,19 @@ public final class Books {
         return corrections;
     }
 
+    /** What the present balances do not depend on, but the record should have begun with. */
+    public List<String> losses() {
+        return losses;
+    }
+
     private Replay.Visitor correctionsOf(int group) {
         return new Replay.Visitor() {
             @Override
             public void onOpening(Period period, long differences, Replay.@Nullable Lack gap) {
+                if (period.lacksPast && gap != null && gap.fillable()) {
+                    losses.add(
+                            "all that oms-" + group + " applied before " + Instant.ofEpochMilli(period.start.timeMs()));
+                }
                 if (period.kind != Entry.Kind.BROUGHT_FORWARD) {
                     String cause = period.kind == Entry.Kind.RESTORE ? "restore" : "forced admission";
                     corrections.add(

@@ -14,6 +14,9 @@ final class Period {
     final int generation;
     final Entry.Kind kind;
 
+    /** It is the first in the record, and yet follows a restore or a forced admission. */
+    final boolean lacksPast;
+
     /** Those that had funds at some time. A restore may free an account's number for another group. */
     final IntHashSet accounts = new IntHashSet();
 
@@ -27,7 +30,8 @@ final class Period {
     @Nullable
     Long2LongHashMap unmarked;
 
-    Period(long startId, Change start, Change.Cause cause) {
+    Period(long startId, Change start, Change.Cause cause, boolean first) {
+        this.lacksPast = first && cause != Change.Cause.START;
         this.start = start;
         this.generation = Generations.of(startId);
         this.kind = switch (cause) {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -171,7 +172,14 @@ final class Replay {
         periodsBegun++;
         opening = new Accounts(period, visitor::onEntry);
         marked = false;
-        lackBeforeOpening = accounts == null ? null : lack;
+        if (period.lacksPast && lack == null) {
+            // An empty ledger cannot tell a restore's jump from the start of a group that was added after one.
+            lack = new Lack(
+                    "the balances depend on all that oms-" + outline.group + " applied before "
+                            + Instant.ofEpochMilli(period.start.timeMs()) + ", which no ledger that could be read has",
+                    true);
+        }
+        lackBeforeOpening = accounts == null && !period.lacksPast ? null : lack;
         lack = null;
     }
 

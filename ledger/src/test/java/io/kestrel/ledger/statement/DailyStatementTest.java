@@ -341,6 +341,21 @@ class DailyStatementTest {
                         "1 USD closing 1.00");
     }
 
+    /** Ledgers that are all emptied right after a restore take all that they lack for its jump. */
+    @Test
+    void aRecordThatBeginsWithARestoreHasLostWhatCameBefore() {
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 100));
+        open(2, NOON + DAY_MS, Change.Cause.RESTORE, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        close(NOON + 3 * DAY_MS);
+
+        for (LocalDate day : List.of(MONDAY, MONDAY.plusDays(1))) {
+            assertThatThrownBy(() -> statement(day, ZoneOffset.UTC, DailyStatement.EVERY_ACCOUNT))
+                    .hasMessageContaining("depend on all that oms-2 applied before");
+        }
+        assertThat(statement(MONDAY.plusDays(2), ZoneOffset.UTC, 2)).contains("2 ETH closing 5.0000");
+        assertThat(Books.read(source(), 2).losses()).singleElement().asString().contains("oms-2");
+    }
+
     @Test
     void aRestoreMakesUpForATradeWhoseDepositWasNeverPublished() {
         oneGroup();
