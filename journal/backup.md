@@ -120,6 +120,14 @@ A ledger with an empty database takes everything before the bus's trim point for
 ends at a generation's start harmless would hide real losses before it. So a gap is refiled only as far as a backup or another
 ledger knows that a restore made it.
 
+One case escapes that: while the trim point is exactly a generation's start, an empty ledger cannot tell the jump from the
+start of a group that was added after a restore. The changes can, since such a group's first opening has the cause `start`. So
+statements and `verify` take a record that begins with any other opening to have lost its past.
+
+A forced admission first only named the revocations that it lost, and the keys worked again. Repeating them from the command
+would leave a moment in which they work. So every running member is handed the keys beforehand, and whichever leads puts them
+in its log before any input. A member that restarts between the command and its election forgets them.
+
 ## What the tests found
 
 - **A forced admission could be spent on nothing.** On a busy machine a forced group stayed without a leader for good.

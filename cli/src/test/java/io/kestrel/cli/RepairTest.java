@@ -2,7 +2,10 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Connections;
+import io.kestrel.client.NodeClient;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
@@ -19,7 +22,10 @@ import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.operations.recovery.Survivor;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.TimeInForce;
@@ -34,6 +40,8 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group or the bus loses most of its disks for good. */
 class RepairTest {
@@ -156,6 +164,8 @@ class RepairTest {
                     .containsPattern("WILL BE LOST: changes-1: .*revoke trade key 1 of 3");
             local.ok("force-admission --accept-data-loss oms-1-a");
             local.ok("up");
+            assertThatThrownBy(() -> new TestTrader(venue.cluster, venue.cluster.tradeKey(3)).close())
+                    .hasMessageContaining("revoked");
 
             // Another program of the same account would use up the number that the first was told, and the next.
             try (Trader other = venue.trader(1)) {
@@ -185,6 +195,32 @@ class RepairTest {
                             .filter(changes -> changes.stuck().isEmpty() && changes.consumedId() == changes.lastId())
                             .isPresent());
             local.ok("verify");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bus-1", "matching-1"})
+    void aSurvivorThatMissedARevocationRefusesTheKey(String group) throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                Cluster cluster = local.open()) {
+            String survivor = group + "-a";
+            assertThat(Await.until(TestCluster.PATIENCE, () -> holdsAllCommitted(cluster, group, survivor)))
+                    .isTrue();
+            local.ok("stop " + survivor);
+            local.ok("revoke read leaked");
+            erase(local.process(group + "-b"));
+            erase(local.process(group + "-c"));
+            startAndAwait(local, survivor, group + "-b", group + "-c");
+
+            local.ok("force-admission --accept-data-loss " + survivor);
+
+            // This is applied after whatever the new leader has proposed first.
+            local.ok("revoke read other");
+            try (var leaked = new Connections(cluster.key(new Identity(Scope.READ, "leaked", 1)), Tls.NONE)) {
+                NodeClient leader =
+                        leaked.node(cluster.config().node(local.leaderOf(group)).member());
+                assertThatThrownBy(() -> leader.status(TestCluster.PATIENCE)).hasMessageContaining("revoked");
+            }
         }
     }
 

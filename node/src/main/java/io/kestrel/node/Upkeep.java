@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
@@ -8,6 +9,8 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.ReplicaView;
@@ -40,6 +43,9 @@ final class Upkeep {
 
     /** What a forced admission gives up, until this node has led. */
     private List<NodeStatus.Input> published = List.of();
+
+    /** Each revocation that a forced admission must not undo. */
+    private List<LogCommand.Revoke> kept = List.of();
 
     Upkeep(
             Platform platform,
@@ -83,6 +89,12 @@ final class Upkeep {
             refusal = rehearse(rehearse.tails(), reply);
         } else if (request instanceof NodeMessage.GoOnFrom given) {
             refusal = goOnFrom(given.published(), reply);
+        } else if (request instanceof NodeMessage.KeepRevoked keep) {
+            kept = keep.keys().stream()
+                    .filter(key -> Identity.isSubject(key.subject()))
+                    .map(key -> new LogCommand.Revoke(session.link.identity(), key))
+                    .toList();
+            reply.accept(NOTHING);
         } else if (!replica.isLeading()) {
             refusal = replica.name() + " is not the leader";
         } else if (request instanceof NodeMessage.HoldInput hold) {
@@ -107,10 +119,21 @@ final class Upkeep {
             proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
         }
         proposer.propose(new LogCommand.StartEra(Eras.of(replica.term()), published), applied -> published = List.of());
+        kept.forEach(this::revokeIfLost);
     }
 
     void forget(Session session) {
         downloads.forget(session);
+    }
+
+    private void revokeIfLost(LogCommand.Revoke revoke) {
+        if (revoke.key().reachesReplicas() && !host.revoked().contains(revoke.key())) {
+            proposer.propose(revoke, applied -> {});
+        }
+        if (host.machine() instanceof OmsMachine oms && !oms.isRevoked(revoke.key())) {
+            OmsCall call = new OmsCall.Admin(revoke.by(), new OmsChange.Revoke(revoke.key()));
+            proposer.propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
+        }
     }
 
     /** This group's streams whose IDs are seen outside the cluster. */

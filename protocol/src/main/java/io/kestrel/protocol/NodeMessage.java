@@ -203,6 +203,13 @@ public sealed interface NodeMessage {
     @Tag(99)
     record GoOnFrom(long call, List<NodeStatus.Input> published) implements Upkeep {}
 
+    /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
+    @Tag(118)
+    record KeepRevoked(long call, List<Identity> keys) implements Upkeep {
+        /** A release that knows this version of the rules knows this message. */
+        public static final int SINCE_RULES = 3;
+    }
+
     /** Has this group's nodes refuse a read, publish or admin key from now on. Answered once committed. */
     @Tag(54)
     record Revoke(long call, Identity key) implements Control {}

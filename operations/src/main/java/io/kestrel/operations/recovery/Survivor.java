@@ -8,10 +8,12 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.Rehearsal;
@@ -19,8 +21,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,6 +48,9 @@ public final class Survivor {
     /** The tail of the group's changes, if they were published further than the member has them. */
     private List<NodeStatus.Input> givenUp = List.of();
 
+    /** The keys that the rest of the cluster knows to be revoked. */
+    private final Set<Identity> revoked = new LinkedHashSet<>();
+
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
         this.cluster = cluster;
         this.name = name;
@@ -54,12 +61,12 @@ public final class Survivor {
 
     public void admit() throws IOException {
         examine();
-        if (!givenUp.isEmpty()) {
-            // Any member that runs may be the first to lead.
-            for (NodeState member : cluster.status().group(group)) {
-                if (member.replica() != null || member.name().equals(name)) {
-                    cluster.node(member.name()).control(call -> new NodeMessage.GoOnFrom(call, givenUp), CALL);
-                }
+        ClusterStatus status = cluster.status();
+        collectRevocations(status);
+        // Any member that runs may be the first to lead.
+        for (NodeState member : status.group(group)) {
+            if (member.replica() != null || member.name().equals(name)) {
+                prepare(member.name());
             }
         }
         cluster.replica(name).control(NodeMessage.ForceAdmission::new, CALL);
@@ -83,8 +90,40 @@ public final class Survivor {
             Positions own = requireNothingMissing();
             if (Streams.kind(group).equals("oms")) {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
+                if (!revoked.isEmpty()) {
+                    report.accept("The keys that these revoked stay revoked.");
+                }
                 describeUnseenLoss(status, own);
             }
+        }
+    }
+
+    /** Every order-management group is told of every revocation. A rehearsal shows only the keys that reach replicas. */
+    private void collectRevocations(ClusterStatus status) {
+        for (String oms : wiring.ofKind("oms")) {
+            if (status.leader(oms).isPresent()) {
+                revoked.addAll(cluster.venue()
+                        .groups()
+                        .get(Streams.source(oms) - 1)
+                        .within(CALL)
+                        .revocations());
+            } else if (!oms.equals(group) && others.isEmpty()) {
+                report.accept(oms + " has no leader to say which keys are revoked; run setup once it has one");
+            }
+        }
+        others.values().forEach(other -> revoked.addAll(other.revoked()));
+    }
+
+    private void prepare(String member) {
+        NodeClient node = cluster.node(member);
+        if (!givenUp.isEmpty()) {
+            node.control(call -> new NodeMessage.GoOnFrom(call, givenUp), CALL);
+        }
+        if (Rules.CODEC.decode(node.control(NodeMessage.GetRules::new, CALL)).known()
+                >= NodeMessage.KeepRevoked.SINCE_RULES) {
+            node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
+        } else if (!revoked.isEmpty()) {
+            report.accept(member + " runs an earlier release, so repeat the latest revocations afterwards");
         }
     }
 
@@ -116,14 +155,16 @@ public final class Survivor {
                 .max(Comparator.comparingLong(input -> input.tail().id()))
                 .stream()
                 .toList();
-        return givenUp.isEmpty()
-                ? List.of()
-                : new LostChanges(
-                                new Remains(cluster, false),
-                                stream,
-                                heldId,
-                                givenUp.get(0).tail().id())
-                        .lines();
+        if (givenUp.isEmpty()) {
+            return List.of();
+        }
+        LostChanges lost = new LostChanges(
+                new Remains(cluster, false),
+                stream,
+                heldId,
+                givenUp.get(0).tail().id());
+        revoked.addAll(lost.revoked());
+        return lost.lines();
     }
 
     /** Logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
@@ -232,7 +273,7 @@ public final class Survivor {
                 held.outputs().stream()
                         .filter(output -> own.test(output.stream()))
                         .toList(),
-                List.of(),
+                held.revoked(),
                 0);
     }
 
