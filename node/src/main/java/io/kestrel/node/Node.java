@@ -80,10 +80,7 @@ public final class Node {
         host = new Host(platform.computeWorker("apply"), buffers, outboxes -> machineOf(group, outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
         buffers.adoptFiles();
-        routes = new Routes(
-                new Parts(platform, config, group, buffers, host, proposer),
-                new BuiltInBus(platform, config, key),
-                bus);
+        routes = new Routes(platform, group, buffers, host, proposer, new BuiltInBus(platform, config, key), bus);
         long budgetBytes = tuning.streamBudgetBytes();
         pressures = new Pressures(Streams.kind(group).equals("bus"), budgetBytes, buffers, replica.handovers(), routes);
         valve = new Valve(platform, group, replica, host, proposer, pressures);

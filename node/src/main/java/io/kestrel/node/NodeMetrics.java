@@ -34,10 +34,12 @@ record NodeMetrics(Replica replica, Host host, Buffers buffers, Proposer propose
         proposer.stopwatch().measure(out);
         for (NodeStatus.Output stream : status.outputs()) {
             measure(stream, replica.isLeading(), out);
+        }
+        for (Route route : routes.all()) {
             out.add(
                     Metric.STREAM_PRESSURE,
-                    stream.name(),
-                    pressures.of(stream.name()).ordinal());
+                    route.buffer.name(),
+                    pressures.of(route).ordinal());
         }
         for (NodeStatus.Input stream : status.inputs()) {
             out.add(Metric.STREAM_RECEIVED_ID, stream.name(), stream.tail().id());

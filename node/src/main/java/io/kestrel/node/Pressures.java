@@ -48,7 +48,7 @@ final class Pressures {
     Pressure overall() {
 
         Pressure worst = ofGroupsDisks();
-        for (Route route : routes.all().values()) {
+        for (Route route : routes.all()) {
             String stream = route.buffer.name();
             if (isBus && BusCall.isGuestStream(stream)) {
                 continue; // A guest has a share of its own, and must not be able to stop trading.
@@ -56,7 +56,7 @@ final class Pressures {
             if (isBus || stream.startsWith("receipts-")) {
                 worst = worst.worse(route.pressure(budgetBytes));
             } else if (!stream.startsWith("orders-") && !stream.startsWith("reports-") && !stream.startsWith("book-")) {
-                worst = worst.worse(route.pressure(budgetBytes)).worse(route.receiverPressure());
+                worst = worst.worse(of(route));
             }
         }
         return worst;
@@ -64,8 +64,11 @@ final class Pressures {
 
     /** The worse of one stream's own pressure and its receiver's. */
     Pressure of(String stream) {
-        Route route = routes.all().get(stream);
-        return route == null ? Pressure.NONE : route.pressure(budgetBytes).worse(route.receiverPressure());
+        return routes.find(stream).map(this::of).orElse(Pressure.NONE);
+    }
+
+    Pressure of(Route route) {
+        return route.pressure(budgetBytes).worse(route.receiverPressure());
     }
 
     /** With less than this free, a disk takes only what drains the venue. */

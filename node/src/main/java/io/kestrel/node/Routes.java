@@ -1,21 +1,23 @@
 package io.kestrel.node;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
+import io.kestrel.stream.Buffers;
 import io.kestrel.stream.BusAccess;
+import io.kestrel.stream.Host;
 import io.kestrel.stream.Intake;
 import io.kestrel.stream.MessageBuffer;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Publisher;
 import io.kestrel.stream.TrimMargin;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,16 +25,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The map of the exchange: where each of this group's streams goes, and what it reads from the bus. */
 final class Routes {
-    private final Parts parts;
+    private final Platform platform;
+    private final String ownGroup;
+    private final String kind;
+    private final Buffers buffers;
+    private final Host host;
+    private final Proposer proposer;
     private BuiltInBus groups;
     private BusAccess bus;
-    private final NavigableMap<String, Route> routes = new TreeMap<>();
+
+    /** By their streams' names. Every turn walks it by index, since an iterator would be garbage. */
+    private final List<Route> routes = new ArrayList<>();
+
     private final List<Intake> intakes = new ArrayList<>();
-    private List<Route> polled = List.of();
+
     private @Nullable Epoch epoch;
 
-    Routes(Parts parts, BuiltInBus groups, BusAccess bus) {
-        this.parts = parts;
+    Routes(
+            Platform platform,
+            String ownGroup,
+            Buffers buffers,
+            Host host,
+            Proposer proposer,
+            BuiltInBus groups,
+            BusAccess bus) {
+        this.platform = platform;
+        this.ownGroup = ownGroup;
+        this.kind = Streams.kind(ownGroup);
+        this.buffers = buffers;
+        this.host = host;
+        this.proposer = proposer;
         this.groups = groups;
         this.bus = bus;
         addIntakes();
@@ -41,27 +63,21 @@ final class Routes {
     /** A route to a group that was not in the file had nobody to dial, and is made again. */
     void onGrowth(ClusterConfig grown) {
         BuiltInBus known = groups;
-        groups = new BuiltInBus(parts.platform(), grown, known.key());
+        groups = new BuiltInBus(platform, grown, known.key());
         bus = bus instanceof BuiltInBus ? groups : bus;
-        if (!parts.kind().equals("bus")) {
-            routes.keySet()
-                    .removeIf(stream -> groupOf(stream)
-                            .filter(group -> known.config().members(group).isEmpty())
-                            .isPresent());
+        if (!kind.equals("bus")) {
+            routes.removeIf(route -> groupOf(route.buffer.name())
+                    .filter(group -> known.config().members(group).isEmpty())
+                    .isPresent());
         }
         addIntakes();
     }
 
     private void addIntakes() {
-        while (parts.kind().equals("oms") && intakes.size() < groups.config().groups("matching")) {
+        while (kind.equals("oms") && intakes.size() < groups.config().groups("matching")) {
             String results = Streams.results(intakes.size() + 1);
             Intake intake = new Intake(
-                    parts.platform(),
-                    results,
-                    Streams.source(parts.group()),
-                    bus.source(results, parts.group()),
-                    parts.host(),
-                    parts.proposer());
+                    platform, results, Streams.source(ownGroup), bus.source(results, ownGroup), host, proposer);
             intake.lead(epoch != null);
             intakes.add(intake);
         }
@@ -78,12 +94,12 @@ final class Routes {
 
     private Route routeOf(MessageBuffer buffer) {
         String stream = buffer.name();
-        Proposer proposer = parts.proposer();
-        if (parts.kind().equals("bus")) {
-            LongSupplier consumedId = () -> parts.host().machine().trimLimit(stream);
+
+        if (kind.equals("bus")) {
+            LongSupplier consumedId = () -> host.machine().trimLimit(stream);
             TrimMargin margin = new TrimMargin(groups.trimMarginNs());
             return new Route(buffer, proposer, consumedId, () -> {
-                margin.onHeld(consumedId.getAsLong(), parts.platform().nanoTime());
+                margin.onHeld(consumedId.getAsLong(), platform.nanoTime());
                 return margin.passedId();
             });
         }
@@ -95,7 +111,7 @@ final class Routes {
                         List.of(toGroup(buffer, groupOf(stream).orElseThrow())));
             case "reports", "book" -> {
                 LongSupplier oldId =
-                        () -> buffer.trimKeeping(parts.config().tuning().reportRetentionBytes());
+                        () -> buffer.trimKeeping(groups.config().tuning().reportRetentionBytes());
                 yield new Route(buffer, proposer, oldId, oldId);
             }
             case "trades" -> {
@@ -112,19 +128,17 @@ final class Routes {
 
     /** A group's commit is durable, so what goes straight to one needs no margin. */
     private Publisher toGroup(MessageBuffer buffer, String group) {
-        return new Publisher(
-                parts.platform(), buffer, groups.receiverAt(group, buffer.name()), group, parts.proposer(), 0);
+        return new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0);
     }
 
     private Publisher toBus(MessageBuffer buffer) {
-        return new Publisher(
-                parts.platform(), buffer, bus.receiver(buffer.name()), "the bus", parts.proposer(), bus.trimMarginNs());
+        return new Publisher(platform, buffer, bus.receiver(buffer.name()), "the bus", proposer, bus.trimMarginNs());
     }
 
     /** Starts publishing under an epoch, or stops if it is null. */
     void lead(@Nullable Epoch newEpoch) {
         epoch = newEpoch;
-        routes.values().forEach(route -> route.lead(epoch, parts.platform().nanoTime()));
+        routes.forEach(route -> route.lead(epoch, platform.nanoTime()));
         intakes.forEach(intake -> intake.lead(epoch != null));
     }
 
@@ -137,19 +151,21 @@ final class Routes {
 
     /** Followers poll too, to keep their standby links open. Returns whether work is left. */
     boolean poll(long nowNs) {
-        if (routes.size() < parts.buffers().all().size()) {
-            for (MessageBuffer buffer : parts.buffers().all()) {
-                if (!routes.containsKey(buffer.name())) {
+        if (routes.size() < buffers.all().size()) {
+            Set<String> routed =
+                    routes.stream().map(route -> route.buffer.name()).collect(Collectors.toSet());
+            for (MessageBuffer buffer : buffers.all()) {
+                if (!routed.contains(buffer.name())) {
                     Route route = routeOf(buffer);
                     route.lead(epoch, nowNs);
-                    routes.put(buffer.name(), route);
+                    routes.add(route);
                 }
             }
-            polled = List.copyOf(routes.values());
+            routes.sort(Comparator.comparing(route -> route.buffer.name()));
         }
         boolean more = false;
-        for (int i = 0; i < polled.size(); i++) {
-            more |= polled.get(i).poll(nowNs, epoch != null);
+        for (int i = 0; i < routes.size(); i++) {
+            more |= routes.get(i).poll(nowNs, epoch != null);
         }
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).poll(nowNs);
@@ -157,25 +173,28 @@ final class Routes {
         return more;
     }
 
-    /** By stream. */
-    Map<String, Route> all() {
+    List<Route> all() {
         return routes;
     }
 
+    Optional<Route> find(String stream) {
+        return routes.stream()
+                .filter(route -> route.buffer.name().equals(stream))
+                .findFirst();
+    }
+
     List<NodeStatus.Output> outputs() {
-        return routes.values().stream().map(Route::status).toList();
+        return routes.stream().map(Route::status).toList();
     }
 
     List<String> alarms() {
-        return routes.values().stream().flatMap(Route::alarms).toList();
+        return routes.stream().flatMap(Route::alarms).toList();
     }
 
     /** The streams whose other end has no leader that this node hears. */
     List<String> outOfSight() {
         return Stream.concat(
-                        routes.values().stream()
-                                .filter(route -> !route.isInSight())
-                                .map(route -> route.buffer.name()),
+                        routes.stream().filter(route -> !route.isInSight()).map(route -> route.buffer.name()),
                         intakes.stream().filter(intake -> !intake.isInSight()).map(Intake::stream))
                 .toList();
     }
