@@ -155,6 +155,11 @@ class KafkaFaultTest extends KafkaScenario {
 
         assertThat(leader.failures)
                 .anyMatch(cause -> cause.matches(".*(ALARM: 100 records landed at|another writer has moved).*"));
+        // Which it is depends on how long the writer was idle. Either way, nothing else is out of place.
+        assertThat(bus.audit(STREAM, TIMEOUT).fault())
+                .get()
+                .asString()
+                .matches(".* has a record that Kestrel did not write, at offset [0-9]+");
         readThrough(bus.read(STREAM, Chain.after(0)), 0, 200);
     }
 

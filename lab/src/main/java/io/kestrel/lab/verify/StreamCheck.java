@@ -50,7 +50,7 @@ final class StreamCheck {
         List<Read> reads = new ArrayList<>();
         holders.forEach(holder -> reads.add(() -> readFrom(holder)));
         if (published && !cluster.isAwaitingFirstMessage(stream, lastId)) {
-            Position unbrokenAfter = cluster.bus() instanceof KafkaBus kafka ? audit(kafka) : Position.START;
+            Position unbrokenAfter = cluster.bus() instanceof KafkaBus kafka ? audit(kafka, holders) : Position.START;
             reads.add(() -> readFromBus(unbrokenAfter));
         }
         List<Copy> copies = new ArrayList<>(Together.all(reads.stream().map(read -> () -> despiteTrims(read))));
@@ -96,12 +96,21 @@ final class StreamCheck {
     }
 
     /** A topic may still hold messages from before a repair or a restore. Returns where it last skipped IDs. */
-    private Position audit(KafkaBus kafka) {
+    private Position audit(KafkaBus kafka, List<NodeConfig> senders) {
         TopicAudit audit = kafka.audit(stream, TIMEOUT);
         audit.fault().ifPresent(fault -> {
             throw new BrokenPromiseException(fault);
         });
-        return audit.runStart().orElse(Position.START);
+        Position start = audit.runStart().orElse(Position.START);
+        long firstId =
+                kafka.call(new BusCall.Describe(stream), TIMEOUT).trimmed().id();
+        if (start.id() > firstId
+                && senders.stream()
+                        .allMatch(sender -> held(taps.to(sender)).trimmed().id() < start.id())) {
+            throw new BrokenPromiseException("the bus skips " + stream + " through ID " + start.id()
+                    + ", although its sender has not trimmed that far");
+        }
+        return start;
     }
 
     private Copy readFromBus(Position unbrokenAfter) {

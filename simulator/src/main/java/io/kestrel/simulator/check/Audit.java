@@ -89,10 +89,11 @@ public final class Audit {
             Request request = next.request;
             RequestId id = new RequestId(request.account, request.number);
             Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
-            if (parts.put(
-                            new Part(request.instrument, request.instrument == 0 ? group : 0),
-                            new Answer(Outcome.ACCEPTED, group, ++sequence))
-                    != null) {
+            boolean waitsTwice = parts.entrySet().stream()
+                    .anyMatch(old -> old.getValue().group() == group
+                            && (request.instrument == 0 || old.getKey().instrument == 0));
+            Part part = new Part(request.instrument, request.instrument == 0 ? group : 0);
+            if (waitsTwice || parts.put(part, new Answer(Outcome.ACCEPTED, group, ++sequence)) != null) {
                 throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
             }
             if (next.timeMs == 0) {

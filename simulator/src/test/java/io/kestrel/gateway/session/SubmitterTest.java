@@ -81,6 +81,9 @@ class SubmitterTest {
 
         trade(30);
 
+        // The busiest bear the overload, but go on being served.
+        assertThat(traders)
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(22_000));
         assertThat(traders.subList(99, traders.size()))
                 .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(1_000));
     }
