@@ -4,6 +4,7 @@ import io.kestrel.protocol.FlatRequest;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
+import io.kestrel.stream.MemoryOutbox;
 
 /** The books with no decoding, encoding or streams, for timing them as other order books are timed. */
 public final class BareBooks {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Writer;
+import io.kestrel.stream.MemoryOutbox;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

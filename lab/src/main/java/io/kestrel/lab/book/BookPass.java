@@ -2,11 +2,11 @@ package io.kestrel.lab.book;
 
 import com.sun.management.ThreadMXBean;
 import io.kestrel.matching.MatchingMachine;
-import io.kestrel.matching.MemoryOutbox;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
+import io.kestrel.stream.MemoryOutbox;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

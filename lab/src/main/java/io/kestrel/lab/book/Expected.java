@@ -1,11 +1,11 @@
 package io.kestrel.lab.book;
 
 import io.kestrel.matching.BareBooks;
-import io.kestrel.matching.MemoryOutbox;
 import io.kestrel.matching.ReferenceMatcher;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
+import io.kestrel.stream.MemoryOutbox;
 import java.util.List;
 
 /** The checksums of a trial's results by the reference matcher: encoded, and as {@link BareBooks} sums them. */

@@ -1,0 +1,82 @@
+package io.kestrel.stream;
+
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Writer;
+import org.agrona.DirectBuffer;
+
+/** An outbox that only collects its messages. By itself it runs a machine without a cluster. */
+public sealed class MemoryOutbox implements Outbox permits PendingOutput {
+    private final Writer messages = new Writer();
+    private Position after = Position.START;
+    private long lastId;
+
+    /** The checksum is brought up to date only when asked for, over all the bytes since. */
+    private Position summed = Position.START;
+
+    private int summedBytes;
+
+    @Override
+    public final Writer begin() {
+        return messages.beginMessage();
+    }
+
+    @Override
+    public void end() {
+        messages.endMessage();
+        lastId++;
+    }
+
+    @Override
+    public void append(Block block) {
+        if (!block.after().equals(last())) {
+            throw new IllegalStateException(this + " ends at " + last() + ", not " + block.after());
+        }
+        messages.bytes(block.messages());
+        lastId = block.last().id();
+        summed = block.last();
+        summedBytes = messages.length();
+    }
+
+    @Override
+    public final long lastId() {
+        return lastId;
+    }
+
+    @Override
+    public final Position last() {
+        if (summed.id() < lastId) {
+            int bytes = messages.length() - summedBytes;
+            summed = new Position(lastId, Checksum.extend(summed.checksum(), messages.view(), summedBytes, bytes));
+            summedBytes = messages.length();
+        }
+        return summed;
+    }
+
+    @Override
+    public Position trimmed() {
+        return after;
+    }
+
+    /** The length-prefixed messages since the last {@link #clear}. */
+    public final DirectBuffer written() {
+        return messages.view();
+    }
+
+    public final void clear() {
+        startAfter(last());
+    }
+
+    final Block block() {
+        return new Block(after, last(), written());
+    }
+
+    final void startAfter(Position position) {
+        messages.clear();
+        after = position;
+        summed = position;
+        summedBytes = 0;
+        lastId = position.id();
+    }
+}
