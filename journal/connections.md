@@ -48,6 +48,8 @@ The median does not move, and the tail does. We did not find out why a sleeping 
 sleeping lanes on another machine its lag was 3 to 5 ms at p99, so part of it may be that nine have little time to spare.
 Three of the four spinning runs still had one wait of 45 to 90 ms for a trade.
 
+Gateways have since stopped spinning; see [their writes](gateway-writes.md).
+
 ## Hold reports to send fewer
 
 Most cancels and takers get an execution about 2 ms after their answer, so holding a trader's reports should save a send.

@@ -6,6 +6,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.operations.Host;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Writers;
 import java.io.IOException;
 
 /** Runs a gateway: loops for the binary protocol, and {@link TextPorts}. */
@@ -21,9 +22,11 @@ final class GatewayProcess {
         String name = start.node().name();
         RevokedKeys revoked = start.followRevocations();
         long loops = loopCount(start.config(), start.node());
+        Writers writers = new Writers(name + ".w", (int) loops);
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.pace(PACE_NS));
+            loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains));
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);

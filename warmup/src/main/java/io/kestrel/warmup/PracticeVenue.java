@@ -19,6 +19,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.platform.real.Writers;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
@@ -174,6 +175,7 @@ final class PracticeVenue implements Closeable {
             replica.format();
             replica.startOn(node.member().equals(ownGroup.get(0)) ? doomedLoop : loop);
         } else {
+            loop.execute(() -> loop.shareWrites(new Writers("practice", 0)));
             loop.call(() -> new Gateway(loop, config, node.name(), key(Scope.NODE, node.name()), identity -> false));
         }
     }

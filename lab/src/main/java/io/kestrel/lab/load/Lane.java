@@ -17,6 +17,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Writers;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
@@ -66,10 +67,15 @@ final class Lane implements DutyCycle {
      * What a lane plays against.
      *
      * @param accounts how many there are, in this lane or not
+     * @param writers through which a process's lanes send for one that is behind
      * @param complaints hears why the first connection that failed did
      */
     record Target(
-            int accounts, IntFunction<Key> keys, IntFunction<List<Address>> gateways, Consumer<String> complaints) {}
+            int accounts,
+            IntFunction<Key> keys,
+            IntFunction<List<Address>> gateways,
+            Writers writers,
+            Consumer<String> complaints) {}
 
     private final int index;
     private final Tape tape;
@@ -110,7 +116,6 @@ final class Lane implements DutyCycle {
         this.loop = loop;
         Inet4Address source =
                 (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
-        loop.execute(() -> loop.dialLoopbackFrom(source));
         traders = new TraderLoop(loop);
         int heartbeatMs = Math.max(TraderOptions.DEFAULT.heartbeatMs(), target.accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
         options = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24).withHeartbeatMs(heartbeatMs);
@@ -119,7 +124,12 @@ final class Lane implements DutyCycle {
                 .mapToObj(target.keys())
                 .toList();
         boolean busy = tape.rows() > BUSY_REQUESTS_PER_MS * keys.size() * Math.max(1_000, tape.lengthUs() / 1_000);
-        loop.pace(inOrder ? 0 : busy ? BUSY_PACE_NS : PACE_NS);
+        loop.execute(() -> {
+            loop.dialLoopbackFrom(source);
+            loop.pace(inOrder ? 0 : busy ? BUSY_PACE_NS : PACE_NS);
+            loop.keepCoreWhileBusy();
+            loop.shareWrites(target.writers());
+        });
         wakeNs = loop.nanoTime();
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.lab.Together;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Writers;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -45,7 +46,11 @@ public final class Player {
         List<EventLoop> loops = new ArrayList<>();
         List<Lane> lanes = new ArrayList<>();
         Lane.Target target = new Lane.Target(
-                cluster.config().accounts(), cluster::tradeKey, new GatewayChoice(cluster)::of, System.err::println);
+                cluster.config().accounts(),
+                cluster::tradeKey,
+                new GatewayChoice(cluster)::of,
+                new Writers("writer", 0),
+                System.err::println);
         AtomicInteger connecting = new AtomicInteger(tapes.size());
         // The tape and the connections are moved once, before the clock starts. The rest then fits in the young space.
         Runnable onConnected = () -> {

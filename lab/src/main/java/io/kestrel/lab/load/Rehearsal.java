@@ -6,6 +6,7 @@ import io.kestrel.lab.tape.Tape;
 import io.kestrel.operations.Await;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.platform.real.Writers;
 import io.kestrel.protocol.Request;
 import java.io.IOException;
 import java.util.List;
@@ -32,8 +33,12 @@ final class Rehearsal {
         Scoreboard scoreboard = new Scoreboard();
         try (StageGateway gateway = new StageGateway(fatal);
                 EventLoop loop = EventLoop.client("rehearsal", Tls.NONE, Lane.READS_PER_TURN, fatal)) {
-            Lane.Target target =
-                    new Lane.Target(ACCOUNTS, gateway::key, account -> List.of(gateway.address()), cause -> {});
+            Lane.Target target = new Lane.Target(
+                    ACCOUNTS,
+                    gateway::key,
+                    account -> List.of(gateway.address()),
+                    new Writers("writer", 0),
+                    cause -> {});
             Lane lane = new Lane(0, part, false, scoreboard, loop, target, () -> scoreboard.start(loop.nanoTime(), 0));
             loop.execute(() -> loop.add(lane));
             if (!Await.until(Load.PATIENCE, () -> scoreboard.total(Counter.ANSWERED) == part.rows())) {

@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final Thread thread;
     private final ManualIoEventLoop io;
     private final TcpNetwork network;
+    private final BooleanSupplier helpSiblings;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final List<DutyCycle> cycles = new ArrayList<>();
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
@@ -75,6 +77,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         io = new ManualIoEventLoop(
                 thread, EpollIoHandler.newFactory(readsPerTurn, DefaultSelectStrategyFactory.INSTANCE));
         network = new TcpNetwork(this, io, host);
+        helpSiblings = network.unwritten::helpSiblings;
     }
 
     /** Starts a loop that logs to standard error, and halts the process with status 1 if an exception escapes. */
@@ -156,11 +159,24 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     }
 
     /**
-     * Makes the loop rest this long between polls, unless it has work left. With thousands of links, being woken for each
+     * Makes the loop rest this long between polls, unless it is quiet or has work left. With thousands of links, being woken for each
      * frame costs both ends more than the frame does. Called on the loop.
      */
     public void pace(long intervalNs) {
         pace.set(intervalNs);
+    }
+
+    /**
+     * Has a paced loop spin through its rests once it is a quarter busy, yielding to any thread that wants its core. On a busy
+     * machine, a loop that sleeps is sometimes late by tens of milliseconds. Called on the loop.
+     */
+    public void keepCoreWhileBusy() {
+        pace.keepCoreWhileBusy();
+    }
+
+    /** Has this loop and the others with these writers help each other to write many sockets. Called once, on the loop. */
+    public void shareWrites(Writers writers) {
+        network.unwritten.shareWith(writers);
     }
 
     /**
@@ -298,7 +314,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private boolean turn(boolean busy) {
         long polledNs = nanoTime();
         if (!busy) {
-            pace.rest();
+            pace.rest(helpSiblings);
         }
         int events = !busy && lingers ? pollUntil(polledNs + LINGER_NS) : 0;
         if (events == 0) {
@@ -314,7 +330,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!workLeft) {
             unreadSinceNs = nowNs;
         }
-        pace.onPolled(nowNs, workLeft);
+        pace.onPolled(nowNs, events, workLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
             io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
@@ -324,8 +340,10 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);
         }
-        if (!failed) {
-            workLeft |= network.flush(!running) && network.flushUntil(pace.nextPollNs());
+        if (running) {
+            workLeft |= network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
+        } else if (!failed) {
+            network.unwritten.writeAll();
         }
         pace.onWorked(nowNs, nanoTime());
         return workLeft;

@@ -190,9 +190,17 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         requireNonNull(wire).flush();
     }
 
-    void flushUnhurried() {
+    void flushInto(WriteBatch batch) {
+        dirty = false;
+        requireNonNull(wire).flushInto(batch);
+    }
+
+    /** Its unhurried frames have waited their turn, unless a later frame has taken them along. */
+    void hurry() {
         unhurried = false;
-        requireNonNull(wire).flush();
+        if (queuedBytes() > 0) {
+            wantFlush();
+        }
     }
 
     void abort(String cause) {

@@ -13,7 +13,6 @@ import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,16 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The links of one loop. */
 final class TcpNetwork implements Network {
-    private static final int ACCEPTED_PER_TURN = 12;
     private static final long PEER_EVENT_NS = 1_000_000_000;
     private static final int MAX_EVENT_CHARS = 1_000;
+
+    final Unwritten unwritten;
 
     private final EventLoop loop;
     private final io.netty.channel.EventLoop io;
     private final EventLoop.Host host;
-    private final ArrayDeque<TcpLink> dirtyDialled = new ArrayDeque<>();
-    private final ArrayDeque<TcpLink> dirtyAccepted = new ArrayDeque<>();
-    private final ArrayDeque<TcpLink> unhurried = new ArrayDeque<>();
     private final Scratch scratch = new Scratch();
     private final Handshake.Tools tools = new Handshake.Tools();
     private final Map<String, Worker> resolvers = new HashMap<>();
@@ -53,6 +50,7 @@ final class TcpNetwork implements Network {
         this.loop = loop;
         this.io = io;
         this.host = host;
+        this.unwritten = new Unwritten(host.keys() != null);
     }
 
     @Override
@@ -83,7 +81,7 @@ final class TcpNetwork implements Network {
 
     @Override
     public void flush() {
-        flush(false);
+        unwritten.writeSome();
     }
 
     void dialLoopbackFrom(Inet4Address source) {
@@ -118,50 +116,12 @@ final class TcpNetwork implements Network {
 
     void markDirty(TcpLink link) {
         requireLoop();
-        (link.isDialled() ? dirtyDialled : dirtyAccepted).add(link);
+        unwritten.add(link);
     }
 
     void markUnhurried(TcpLink link) {
         requireLoop();
-        unhurried.add(link);
-    }
-
-    /**
-     * Work goes onward by the links that this loop dialled, so those are written first. Its callers are written a few at
-     * a time, so that answering thousands does not hold up their next requests. Returns whether any are left.
-     */
-    boolean flush(boolean all) {
-        while (!dirtyDialled.isEmpty()) {
-            dirtyDialled.remove().flush();
-        }
-        for (int left = all ? Integer.MAX_VALUE : ACCEPTED_PER_TURN + dirtyAccepted.size() / 256;
-                left > 0 && !dirtyAccepted.isEmpty();
-                left--) {
-            dirtyAccepted.remove().flush();
-        }
-        // A few go in every turn, so that a loop with no time to spare still gets round to them all.
-        for (int left = all ? Integer.MAX_VALUE : 1 + unhurried.size() / 1024;
-                left > 0 && !unhurried.isEmpty();
-                left--) {
-            unhurried.remove().flushUnhurried();
-        }
-        return hasUnwritten();
-    }
-
-    /** Writes more of the callers, until a time. Returns whether any are left. */
-    boolean flushUntil(long deadlineNs) {
-        while (hasUnwritten() && loop.nanoTime() - deadlineNs < 0) {
-            if (dirtyAccepted.isEmpty()) {
-                unhurried.remove().flushUnhurried();
-            } else {
-                dirtyAccepted.remove().flush();
-            }
-        }
-        return hasUnwritten();
-    }
-
-    private boolean hasUnwritten() {
-        return !dirtyAccepted.isEmpty() || !unhurried.isEmpty();
+        unwritten.addUnhurried(link);
     }
 
     /** Netty closes the other sockets when its loop shuts down. */

@@ -59,6 +59,9 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     /** {@code readable} is also true at the end of the input and after an error, whatever is being watched. */
     abstract void onReady(boolean readable, boolean writable);
 
+    /** Called once, while the descriptor is still open. */
+    void beforeClose() {}
+
     /** Called once, after the descriptor has been closed. */
     void onClosed() {}
 
@@ -106,6 +109,7 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     @Override
     public final void close() {
         if (isOpen()) {
+            beforeClose();
             if (registration != null) {
                 registration.cancel();
             }

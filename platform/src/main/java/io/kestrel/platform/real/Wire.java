@@ -48,6 +48,9 @@ final class Wire extends TcpSocket {
     /** Set until the first byte has shown whether an accepted peer uses TLS. */
     private @Nullable Tls undecided;
 
+    /** Has a copy of the oldest output, which stays queued until it is known to have left. */
+    private @Nullable WriteBatch lentTo;
+
     private boolean connecting;
     private boolean paused;
     private boolean blocked;
@@ -106,8 +109,39 @@ final class Wire extends TcpSocket {
 
     /** Sends as much as the socket will take, and the rest when it can. */
     void flush() {
-        if (!blocked && isOpen()) {
+        if (mayWrite()) {
             write();
+        }
+    }
+
+    /** The same, but a short output is left to whichever thread writes the batch. */
+    void flushInto(WriteBatch batch) {
+        if (!mayWrite() || finishing || queuedBytes() > WriteBatch.BYTES_PER_WRITE) {
+            flush();
+            return;
+        }
+        try {
+            if (encryption != null) {
+                seal(encryption);
+            }
+            if (output().bytes() > 0) {
+                batch.add(this, output().peek(scratch.toSend));
+                lentTo = batch;
+            }
+        } catch (SSLException e) {
+            fail(e);
+        }
+    }
+
+    void onWritten(int takenBytes, int offeredBytes) {
+        lentTo = null;
+        if (isOpen()) {
+            output().skip(takenBytes);
+            if (takenBytes < offeredBytes) {
+                setBlocked(true);
+            } else if (finishing || queuedBytes() > 0) {
+                owner.wantFlush();
+            }
         }
     }
 
@@ -132,6 +166,13 @@ final class Wire extends TcpSocket {
             // Not written here: nothing may leave before the duty cycles have run without failing.
             setBlocked(false);
             owner.wantFlush();
+        }
+    }
+
+    @Override
+    void beforeClose() {
+        while (lentTo != null && !lentTo.isWritten()) {
+            lentTo.awaitBriefly();
         }
     }
 
@@ -185,6 +226,15 @@ final class Wire extends TcpSocket {
         }
     }
 
+    private boolean mayWrite() {
+        return !blocked && lentTo == null && isOpen();
+    }
+
+    /** What goes into the socket. */
+    private SendQueue output() {
+        return encryption == null ? queue : encryption.sealed;
+    }
+
     private void write() {
         try {
             boolean sent = encryption == null ? send(queue) : sendEncrypted(encryption);
@@ -203,14 +253,21 @@ final class Wire extends TcpSocket {
     private boolean sendEncrypted(Encryption tls) throws IOException {
         boolean more = true;
         while (more) {
-            while (more && tls.sealed.bytes() < SEALED_BYTES) {
-                more = queue.bytes() > 0 && tls.seal(queue);
-            }
+            more = seal(tls);
             if (!send(tls.sealed)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns whether more may be left to seal. */
+    private boolean seal(Encryption tls) throws SSLException {
+        boolean more = true;
+        while (more && tls.sealed.bytes() < SEALED_BYTES) {
+            more = queue.bytes() > 0 && tls.seal(queue);
+        }
+        return more;
     }
 
     /** Returns whether the socket took it all. */
@@ -228,7 +285,7 @@ final class Wire extends TcpSocket {
     }
 
     private void fail(IOException failure) {
-        if (failure instanceof SSLException && encryption != null) {
+        if (failure instanceof SSLException && encryption != null && lentTo == null) {
             try {
                 send(encryption.sealed);
             } catch (IOException alertIsLost) {
