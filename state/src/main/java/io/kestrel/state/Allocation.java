@@ -77,6 +77,7 @@ final class Allocation implements Runnable {
                 start = spare.start;
             }
             size = bytes;
+            requestedBytes = Math.min(requestedBytes, bytes & -HUGE_PAGE_BYTES);
         } finally {
             lock.unlock();
         }
@@ -103,7 +104,6 @@ final class Allocation implements Runnable {
     @Override
     public void run() {
         resize(0);
-        requestedBytes = 0;
     }
 
     private void touchPage(long from) {

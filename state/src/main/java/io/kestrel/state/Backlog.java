@@ -81,8 +81,7 @@ final class Backlog extends Region {
     void shrink() {
         if (words() > 2 * WARM_WORDS) {
             spare.clear();
-            release();
-            touchInAdvance(WARM_WORDS);
+            emptyKeeping(WARM_WORDS);
         }
     }
 }

@@ -174,14 +174,12 @@ abstract class Region {
         allocation.touch(0, bytes(count));
     }
 
-    /** Makes the array empty, and frees its memory. */
-    final void release() {
-        allocation.run();
-        address = 0;
+    /** Makes the array empty, and frees its memory but for a block that holds this many words, whose pages stay touched. */
+    final void emptyKeeping(int count) {
         words = 0;
         zeroedWords = 0;
         capacity = 0;
-        noteResized();
+        reserve(count);
     }
 
     final long mappedBytes() {
