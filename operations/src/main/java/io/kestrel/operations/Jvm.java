@@ -65,7 +65,7 @@ public final class Jvm {
         }
         Path archive = Path.of(System.getProperty("java.class.path").replaceFirst("(\\.jar)?$", ".node.jsa"));
         if (Files.isReadable(archive)) {
-            flags.add("-XX:SharedArchiveFile=" + archive);
+            flags.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off"));
         }
         if (Runtime.version().feature() == 17 && Runtime.version().update() >= 15) {
             // Compiled calls are relinked through this buffer, and each time that it fills, all threads stop.

@@ -45,7 +45,11 @@ public final class WarmUp {
         try (PracticeVenue venue = new PracticeVenue(folder, kind)) {
             venue.trade(FIRST_REQUESTS);
             venue.failOver(FIRST_REQUESTS);
-            new WarmUp(venue, nodeIsBusy).practiseUntil(endNs);
+            if (!limit.isZero()) {
+                // The first collection copies all that start-up made, so it should come before the node can be leading.
+                System.gc();
+                new WarmUp(venue, nodeIsBusy).practiseUntil(endNs);
+            }
             return venue.trades();
         }
     }
