@@ -113,11 +113,10 @@ final class Books extends Slab {
         }
     }
 
-    /** Takes the lower of the two, with no jump to mispredict. */
     void lowerBestBound(int side, long key) {
-        long record = edit(side);
-        long excess = getLong(record, BEST_BOUND) - key - 1;
-        putLong(record, BEST_BOUND, key + ((excess + 1) & (excess >> 63)));
+        if (key < bestBound(side)) {
+            putLong(edit(side), BEST_BOUND, key);
+        }
     }
 
     private long view(int side) {

@@ -3,7 +3,6 @@ package io.kestrel.matching;
 import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.state.Memory;
-import io.kestrel.state.Prefetcher;
 import io.kestrel.state.Slab;
 
 /**
@@ -18,7 +17,7 @@ final class Depth {
     private final Leaves leaves;
     private final Branches branches;
     private final Effort effort;
-    private final Prefetcher lines = new Prefetcher(Branches.FANOUT);
+
     private final Totals leafTotals;
     private final Totals branchTotals;
 
@@ -31,12 +30,7 @@ final class Depth {
         }
 
         long get(int node) {
-            return getLong(view(node), 0);
-        }
-
-        /** Node zero stands in for those beyond the end. */
-        long view(int node) {
-            return base() + ((long) node * Long.BYTES < lengthBytes() ? (long) node * Long.BYTES : 0);
+            return (long) node * Long.BYTES < lengthBytes() ? getLong(base(), node) : 0;
         }
 
         /** Grows by a step if it lacks the node, because touching megabytes at once could stall the loop. */
@@ -120,11 +114,7 @@ final class Depth {
     }
 
     private long sumChildren(int branch, int count, long enough) {
-        Totals totals = branches.child(branch, 0) < 0 ? leafTotals : branchTotals;
-        for (int index = 0; index < count; index++) {
-            lines.add(totals.view(Math.abs(branches.child(branch, index))));
-        }
-        lines.fetch();
+
         long sum = 0;
         for (int index = 0; index < count && sum < enough; index++) {
             sum = plus(sum, total(branches.child(branch, index), enough - sum));
@@ -133,10 +123,7 @@ final class Depth {
     }
 
     private long sumOrders(int leaf, int count) {
-        for (int rank = 0; rank < count; rank++) {
-            lines.add(orders.view(leaves.order(leaf, rank)));
-        }
-        lines.fetch();
+
         long sum = 0;
         for (int rank = 0; rank < count; rank++) {
             sum = plus(sum, orders.quantity(leaves.order(leaf, rank)));

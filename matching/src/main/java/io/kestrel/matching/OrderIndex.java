@@ -36,8 +36,7 @@ final class OrderIndex extends Heads {
     /** Makes the item's order its open target or none, and its previous order right. */
     void findTarget(Item item) {
         int previous = item.previous;
-        int head = first(item.targetBucket);
-        int linked = head ^ ((head ^ Orders.nextInBucketAt(orders.peek(previous))) & (-previous >> 31));
+        int linked = previous == Orders.NONE ? first(item.targetBucket) : Orders.nextInBucketAt(orders.peek(previous));
         if (linked != item.order || !orders.isOpenAs(linked, item.account, item.target)) {
             search(item);
         }
@@ -73,8 +72,11 @@ final class OrderIndex extends Heads {
 
     void remove(int bucket, int previous, long record) {
         int next = Orders.nextInBucketAt(record);
-        setFirst(bucket, next ^ ((next ^ first(bucket)) & (-previous >> 31)));
-        orders.setNextInBucketAt(orders.edit(previous), next);
+        if (previous == Orders.NONE) {
+            setFirst(bucket, next);
+        } else {
+            orders.setNextInBucketAt(orders.edit(previous), next);
+        }
     }
 
     /** Keeps five buckets for every four orders, and more in a large book, where each step along a chain is a miss. */

@@ -197,6 +197,10 @@ final class Orders extends RecordSlab {
         putInt(record, NEWER, newer);
     }
 
+    void setLinksAt(long record, int older, int newer) {
+        putLong(record, OLDER / 2, (long) newer << Integer.SIZE | older);
+    }
+
     static boolean isInRingAt(long record) {
         return getInt(record, SIDE) < 0;
     }

@@ -16,7 +16,7 @@ final class Owners extends Heads {
     private static final int FIRST_PILES = 1 << 10;
     private static final int ORDERS_PER_PILE = 4;
 
-    /** Heads before the first table. Like no order, head zero takes the stores that belong nowhere. */
+    /** Unused heads before the first table, which the stored layout has. */
     private static final int SPARE = 2;
 
     final OwnQueues ownQueues;
@@ -65,8 +65,7 @@ final class Owners extends Heads {
     void add(int pile, int order, long record) {
         int top = first(pile);
         setFirst(pile, order);
-        orders.setOlderAt(record, top);
-        orders.setNewerAt(record, ~pile);
+        orders.setLinksAt(record, top, ~pile);
         orders.setNewerAt(orders.edit(top), order);
     }
 
@@ -74,9 +73,11 @@ final class Owners extends Heads {
         int older = Orders.olderAt(record);
         int newer = Orders.newerAt(record);
         orders.setNewerAt(orders.edit(older), newer);
-        int onTop = newer >> 31;
-        setFirst(~newer & onTop, older);
-        orders.setOlderAt(orders.edit(newer & ~onTop), older);
+        if (newer < 0) {
+            setFirst(~newer, older);
+        } else {
+            orders.setOlderAt(orders.edit(newer), older);
+        }
         if (Orders.isInRingAt(record)) {
             leaveRing(order, newer);
         }
