@@ -177,6 +177,7 @@ final class LookAhead {
             search += listNode(item.node);
         }
         searches = search;
+        shortcuts.noteOutcome(entries, misses);
         return misses;
     }
 
