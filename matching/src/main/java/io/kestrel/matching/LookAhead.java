@@ -45,10 +45,10 @@ final class LookAhead {
         this.owners = owners;
     }
 
-    /** Earlier requests can make an item's leaf and target stale, so those are only hints. */
-    void run(int size) {
+    /** Earlier requests can make an item's leaf and target stale, so those are only hints. Unless it {@code opensBooks}, it changes no replicated state. */
+    void run(int size, boolean opensBooks) {
         boolean deep = shortcuts.fit(orders.size());
-        select(size);
+        select(size, opensBooks);
         aim();
         route();
         listFronts();
@@ -85,12 +85,13 @@ final class LookAhead {
         }
     }
 
-    private void select(int size) {
+    private void select(int size, boolean opensBooks) {
         int amend = 0;
         int enter = 0;
         for (int at = 0; at < size; at++) {
             Item item = items[at];
-            item.side = Books.side(books.book(item.instrument), false) | item.buys();
+            int book = opensBooks ? books.book(item.instrument) : books.find(item.instrument);
+            item.side = Books.side(book, false) | item.buys();
             amending[amend] = at;
             amend += item.hasTarget();
             entering[enter] = at;
