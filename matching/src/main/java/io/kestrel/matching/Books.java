@@ -35,27 +35,20 @@ final class Books extends Slab {
         books = new Table(memory, 0);
     }
 
-    /** Opens the instrument's book if it has none. */
     int book(int instrument) {
-        int book = find(instrument);
-        return book == Pool.NONE ? open(instrument) : book;
+        int book = instrument < smallBooks.length ? smallBooks[instrument] : Pool.NONE;
+        return book == Pool.NONE ? findOrOpen(instrument) : book;
     }
 
     /** An instrument's book if it has one, and otherwise {@link Pool#NONE}. */
     int find(int instrument) {
-        int book = instrument < smallBooks.length ? smallBooks[instrument] : Pool.NONE;
-        return book == Pool.NONE ? lookUp(instrument) : book;
+        return books.find(instrument, 0);
     }
 
-    private int open(int instrument) {
-        int book = books.insert(instrument, 0);
+    private int findOrOpen(int instrument) {
+        int book = books.findOrInsert(instrument, 0);
         growBytes((long) side(book + 1, false) * SIDE_BYTES);
-        return book;
-    }
-
-    private int lookUp(int instrument) {
-        int book = books.find(instrument, 0);
-        if (book != Pool.NONE && instrument < SMALL_INSTRUMENTS) {
+        if (instrument < SMALL_INSTRUMENTS) {
             if (instrument >= smallBooks.length) {
                 smallBooks = Arrays.copyOf(smallBooks, 2 * instrument + 1);
             }

@@ -45,10 +45,10 @@ final class LookAhead {
         this.owners = owners;
     }
 
-    /** Earlier requests can make an item's leaf and target stale, so those are only hints. Unless it {@code opensBooks}, it changes no replicated state. */
-    void run(int size, boolean opensBooks) {
+    /** Earlier requests can make an item's leaf and target stale, so those are only hints. */
+    void run(int size) {
         boolean deep = shortcuts.fit(orders.size());
-        select(size, opensBooks);
+        select(size);
         aim();
         route();
         listFronts();
@@ -85,13 +85,12 @@ final class LookAhead {
         }
     }
 
-    private void select(int size, boolean opensBooks) {
+    private void select(int size) {
         int amend = 0;
         int enter = 0;
         for (int at = 0; at < size; at++) {
             Item item = items[at];
-            int book = opensBooks ? books.book(item.instrument) : books.find(item.instrument);
-            item.side = Books.side(book, false) | item.buys();
+            item.side = Books.side(books.book(item.instrument), false) | item.buys();
             amending[amend] = at;
             amend += item.hasTarget();
             entering[enter] = at;

@@ -78,13 +78,7 @@ final class Matcher {
     void begin() {
         current = 0;
         queues.beginBatch(batch.items[0].sequence);
-        lookAhead.run(batch.size, true);
-    }
-
-    /** Only brings into the cache what the batch would need, and empties it. Some book must have been opened. */
-    void foresee() {
-        lookAhead.run(batch.size, false);
-        batch.size = 0;
+        lookAhead.run(batch.size);
     }
 
     /** Goes on with the batch. Returns true, having emptied it, or false for a pause. */

@@ -11,7 +11,6 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
-import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
@@ -31,9 +30,6 @@ public final class MatchingMachine implements Machine {
 
     /** With a leaf to each, this many fill the largest array. */
     public static final long MAX_ORDERS = 60_000_000;
-
-    /** The lines of more would not stay in a core's cache. */
-    private static final int FORESEEN_BATCHES = 4;
 
     private static final int LAYOUT_VERSION = 6;
     static final int LAYOUT_OF_RULES_3 = 8;
@@ -95,17 +91,6 @@ public final class MatchingMachine implements Machine {
             resume();
         }
         return true;
-    }
-
-    @Override
-    public void foresee(LogCommand command) {
-        if (command instanceof LogCommand.Append append && !isPaused() && restingOrders() > 0) {
-            decoder.wrap(append.block().messages(), 0);
-            for (int count = 0; count < FORESEEN_BATCHES && decoder.hasMore(); count++) {
-                decoder.fill(batch);
-                matcher.foresee();
-            }
-        }
     }
 
     @Override
