@@ -177,7 +177,6 @@ final class LookAhead {
             search += listNode(item.node);
         }
         searches = search;
-        shortcuts.noteOutcome(entries, misses);
         return misses;
     }
 

@@ -11,34 +11,20 @@ final class Shortcuts extends Heads {
     private static final int MOST_SLOTS = 1 << 20;
     private static final int ORDERS_PER_SLOT = 4;
 
-    /** Where prices are seldom used twice, only one batch in this many tries. */
-    private static final int RETRY_BATCHES = 16;
-
     private final int leastOrders;
-    private int batchesToSkip;
 
     Shortcuts(int leastOrders) {
         super(new Memory(0), LEAST_SLOTS);
         this.leastOrders = leastOrders;
     }
 
-    /** Returns whether shortcuts are likely to pay in this batch. */
+    /** Returns whether there are enough orders for shortcuts to pay. */
     boolean fit(int orders) {
-        if (batchesToSkip > 0) {
-            batchesToSkip--;
-            return false;
-        }
         if (orders < leastOrders) {
             return false;
         }
         lengthen(Math.min(MOST_SLOTS, Integer.highestOneBit(orders / ORDERS_PER_SLOT)));
         return true;
-    }
-
-    void noteOutcome(int tried, int missed) {
-        if (missed * 16 > tried * 15) {
-            batchesToSkip = RETRY_BATCHES - 1;
-        }
     }
 
     /** Neighbouring prices share a line. */
