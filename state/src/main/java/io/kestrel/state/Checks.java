@@ -1,7 +1,9 @@
 package io.kestrel.state;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +16,21 @@ final class Checks implements Runnable {
     /** A constant, so the compilers drop all that depends on it. */
     static final boolean ON = Checks.class.desiredAssertionStatus();
 
-    private static final int NUMBER_SHIFT = 33;
-    private static final int EPOCH_SHIFT = 51;
-    private static final int RIGHTS_SHIFT = 56;
+    private static final int NUMBER_SHIFT = 32;
+    private static final int EPOCH_SHIFT = 53;
+    private static final int RIGHTS_SHIFT = 57;
     static final int NUMBERS = 1 << (EPOCH_SHIFT - NUMBER_SHIFT);
     private static final int EPOCHS = 1 << (RIGHTS_SHIFT - EPOCH_SHIFT);
+
+    private static final long CLEANING_NS = 500_000_000;
 
     // Rights. Those above PEEK count the ints that may be written.
     private static final long VIEW = 0;
     private static final long PEEK = 1;
-    private static final long EDIT_ANY = 127;
+    private static final long EDIT_ANY = 63;
 
     private static final @Nullable Checks[] ALL = new Checks[ON ? NUMBERS : 0];
-    private static final ArrayDeque<Integer> SPARE_NUMBERS = new ArrayDeque<>();
+    private static final Queue<Integer> SPARE_NUMBERS = new ConcurrentLinkedQueue<>();
 
     /** Zero is never given out, so a plain number is no ticket. */
     private static int lastNumber;
@@ -49,39 +53,26 @@ final class Checks implements Runnable {
     }
 
     private static synchronized int enrol(Checks checks) {
-        if (SPARE_NUMBERS.isEmpty() && lastNumber == NUMBERS - 1) {
-            awaitSpareNumber();
+        for (int tries = 0; SPARE_NUMBERS.isEmpty() && lastNumber == NUMBERS - 1; tries++) {
+            if (tries == 10) {
+                throw new IllegalStateException(
+                        "the checked mode cannot follow over " + lastNumber + " arrays at once");
+            }
+            // Numbers come back only when their arrays are collected, which a large heap may put off for long. Other
+            // threads wait meanwhile, so that each does not ask for a collection of its own.
+            System.gc();
+            LockSupport.parkNanos(CLEANING_NS);
         }
         int number = SPARE_NUMBERS.isEmpty() ? ++lastNumber : SPARE_NUMBERS.remove();
         ALL[number] = checks;
         return number;
     }
 
-    /** Numbers come back only when their arrays are collected, which a large heap may put off for long. */
-    private static void awaitSpareNumber() {
-        for (int tries = 0; SPARE_NUMBERS.isEmpty(); tries++) {
-            if (tries == 10) {
-                throw new IllegalStateException(
-                        "the checked mode cannot follow over " + lastNumber + " arrays at once");
-            }
-            System.gc();
-            try {
-                Checks.class.wait(1000);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IllegalStateException("interrupted while waiting for arrays to be collected", e);
-            }
-        }
-    }
-
     /** The array has been collected. */
     @Override
     public void run() {
-        synchronized (Checks.class) {
-            ALL[number] = null;
-            SPARE_NUMBERS.add(number);
-            Checks.class.notifyAll();
-        }
+        ALL[number] = null;
+        SPARE_NUMBERS.add(number);
     }
 
     void holdRecords(int bytes, boolean noneReadsAsZero) {
@@ -91,6 +82,9 @@ final class Checks implements Runnable {
 
     /** Any growth could have moved the array, so it ends the epoch whether or not this one did. */
     void onResized(long newAddress, long newLengthBytes) {
+        if (newLengthBytes >>> NUMBER_SHIFT != 0) {
+            throw new IllegalStateException("the checked mode cannot follow an array of 4 GiB");
+        }
         if (newAddress != address || newLengthBytes != lengthBytes) {
             endEpoch();
         }

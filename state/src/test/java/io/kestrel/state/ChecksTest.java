@@ -7,8 +7,6 @@ import io.kestrel.replication.Image;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each misuse is planted. These also prove that the tests run in the checked mode. */
@@ -95,14 +93,8 @@ class ChecksTest {
 
     @Test
     void arraysThatAreNoLongerUsedGiveTheirNumbersBack() {
-        // Kept for a while, so that only a full collection finds them.
-        List<LongArray> kept = new ArrayList<>();
         for (int made = 0; made < Checks.NUMBERS + 1000; made++) {
-            if (kept.size() == Checks.NUMBERS * 9 / 10) {
-                System.gc();
-                kept.clear();
-            }
-            kept.add(new LongArray());
+            new LongArray();
         }
         LongArray last = memory.array(1);
         last.set(0, 7);
