@@ -31,6 +31,11 @@ cells of one column compare. The load is 300,000/s of `burst` unless it says oth
 The simulator draws from the seed which stretches are handed over and when they run. Two planted bugs, which deliver early
 and snapshot a machine that is lent out, guard the rule. Partitions under one log would fan out inside a stretch.
 
+Raft's roles and a node's duties used to hold the whole replica. Each now takes what it uses in its constructor. That costs about
+500 lines of fields and imports, and some constructors have ten parameters. One shared context object would be shorter, but is
+the same bag under another name. A call still waits for the applying thread once, because order management vets it against its
+revocations.
+
 ## Handing over costs more than it saves
 
 | Handed over when the apply would take | 40,000 connections, 18 s withheld | The same, 15 s | 800,000/s `steady`, 200 connections, 6 s | `clustered`, 1,000 connections, 74 s |

@@ -15,7 +15,6 @@ final class Agreement {
      * compared with members that are no longer there.
      */
     record Confirmed(long index, long digest) {
-
         static final Confirmed NONE = new Confirmed(0, 0);
     }
 

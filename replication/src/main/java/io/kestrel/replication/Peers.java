@@ -9,8 +9,8 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Dialer;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,14 +36,13 @@ final class Peers {
     private final Key key;
     private final Listener listener;
     private final Writer out = new Writer();
-    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final List<Peer> peers = new ArrayList<>();
 
     /** The configuration's addresses, corrected by what members say of themselves. These outrank the log's. */
     private final Map<String, Address> addresses = new HashMap<>();
 
     private List<Member> dialled = List.of();
     private List<Member> located = List.of();
-    private List<Peer> polled = List.of();
 
     Peers(Platform platform, Settings settings, Membership membership, Key key, Listener listener) {
         this.platform = platform;
@@ -76,14 +75,14 @@ final class Peers {
         }
         // Comparing a list with an equal one, and not with itself, would make an iterator at every turn.
         dialled = membership.current();
-        for (int i = 0; i < polled.size(); i++) {
-            polled.get(i).poll(nowNs);
+        for (int i = 0; i < peers.size(); i++) {
+            peers.get(i).poll(nowNs);
         }
     }
 
     /** Sends a message that is due an answer. Long silence after one gets a new connection. */
     void ask(String name, PeerMessage message) {
-        Peer peer = peers.get(name);
+        Peer peer = named(name);
         if (peer != null && !peer.waiting) {
             peer.waiting = true;
             peer.askedNs = platform.nanoTime();
@@ -99,7 +98,7 @@ final class Peers {
     }
 
     void broadcast(PeerMessage message) {
-        peers.keySet().forEach(name -> tell(name, message));
+        peers.forEach(peer -> tell(peer.member.name(), message));
     }
 
     /** A frozen peer's link is closed before its queue can grow without bound. */
@@ -113,8 +112,17 @@ final class Peers {
 
     @Nullable
     Link link(String name) {
-        Peer peer = peers.get(name);
+        Peer peer = named(name);
         return peer == null ? null : peer.dialer.link();
+    }
+
+    private @Nullable Peer named(String name) {
+        for (int i = 0; i < peers.size(); i++) {
+            if (peers.get(i).member.name().equals(name)) {
+                return peers.get(i);
+            }
+        }
+        return null;
     }
 
     private void redraw() {
@@ -122,7 +130,7 @@ final class Peers {
         located = dialled.stream()
                 .map(member -> new Member(member.name(), addresses.getOrDefault(member.name(), member.address())))
                 .toList();
-        peers.values().removeIf(peer -> {
+        peers.removeIf(peer -> {
             boolean stale = !located.contains(peer.member);
             if (stale) {
                 peer.dialer.stop();
@@ -131,11 +139,10 @@ final class Peers {
             return stale;
         });
         for (Member member : located) {
-            if (!member.name().equals(settings.name())) {
-                peers.computeIfAbsent(member.name(), name -> new Peer(member));
+            if (!member.name().equals(settings.name()) && named(member.name()) == null) {
+                peers.add(new Peer(member));
             }
         }
-        polled = List.copyOf(peers.values());
     }
 
     private final class Peer implements Link.Listener {

@@ -43,18 +43,15 @@ public final class Proposer implements Host.Observer {
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
         this.platform = platform;
         this.replica = replica;
-
         stopwatch = new Stopwatch((int) Math.min(MOST_TIMED_ENTRIES, 1 + ringBytes / RING_BYTES_PER_TIMED_ENTRY));
     }
 
     /** Does nothing once the lead is lost, and then {@code done} never runs. */
     public void propose(LogCommand command, Consumer<Applied> done) {
-
         if (replica.get().isLeading()) {
             long index = replica.get()
                     .propose(LogCommand.CODEC.write(command, out.clear()).view());
             Waiter waiter = new Waiter(index, done, platform.nanoTime());
-
             uncommitted.addLast(waiter);
             waiters.addLast(waiter);
         }
