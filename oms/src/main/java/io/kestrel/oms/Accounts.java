@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 /**
  * The accounts that are placed in this group. One gets a slot when it is first used, so adding millions costs nothing.
  * What every request needs is packed apart from the rest, to fit a cache line.
+ *
+ * <p>An account goes by three names. Its {@code accountId} is the one in messages. Its {@code slot} is its row here, and
+ * never changes. An {@code accountAddress} comes from {@link #view} or {@link #edit}, and lasts until another account is opened.
  */
 final class Accounts {
     static final int MAX_RANGES = 10_000;

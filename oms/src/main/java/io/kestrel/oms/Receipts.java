@@ -14,13 +14,16 @@ final class Receipts {
     /** After an outage one small block may answer millions, so it is applied this many at a time. */
     static final int SLICE_REQUESTS = 16_384;
 
+    /** It sets how many writes a receipt makes, so the digest depends on it. */
+    private static final int RUN_REQUESTS = 128;
+
     private final int omsGroup;
     private final OmsState state;
     private final Reporter reporter;
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
-    private final Prefetcher lines = new Prefetcher(Run.MESSAGES);
+    private final Prefetcher lines = new Prefetcher(RUN_REQUESTS);
     private final PaddedCopy block = new PaddedCopy();
     private final Reader message = new Reader();
     private Reader messages = new Reader();
@@ -90,7 +93,7 @@ final class Receipts {
     private int answerRun() {
         SentRequests sent = state.sent;
         boolean asForeseen = nextSequence == sent.lastAnswered(matchingGroup) + 1;
-        int length = sent.waitingRun(matchingGroup, Math.min(Run.MESSAGES, unanswered));
+        int length = sent.waitingRun(matchingGroup, Math.min(RUN_REQUESTS, unanswered));
         long run = sent.answer(matchingGroup, length, nextSequence);
         fetchAccounts(run, length);
         if (!asForeseen) {

@@ -55,7 +55,7 @@ final class Reporter {
         sendNumbered(other, accountAddress, request, venue.hasRules2() ? timeMs : 0);
     }
 
-    /** Called once the order, an address, has counted the fill, but before the lots are taken off. */
+    /** Called once the order has counted the fill, but before the lots are taken off. */
     void filled(long accountAddress, long orderAddress, FlatResult fill, boolean maker, int group, long resultId) {
         describe(orderAddress, fill.quantity, filled);
         filled.price = fill.price;

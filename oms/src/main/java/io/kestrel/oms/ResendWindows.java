@@ -77,7 +77,7 @@ final class ResendWindows {
         }
     }
 
-    /** Whether a number that is not above the account's last is in its window. Accounts here are addresses. */
+    /** Whether a number that is not above the account's last is in its window. */
     static boolean holds(long accountAddress, long number) {
         return number > 0 && number > getLong(accountAddress, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
     }

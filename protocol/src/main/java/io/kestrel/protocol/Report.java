@@ -124,15 +124,13 @@ public final class Report {
         }
     }
 
-    /** The same, for a caller that knows the kind to be {@link Kind#ACCEPTED}. */
-    public void writeAccepted(Writer out) {
+    private void writeAccepted(Writer out) {
         byte[] bytes = out.room(MAX_BYTES);
         int at = Varints.putSmall(bytes, writeStart(bytes, out.length(), ACCEPTED), group);
         out.extendTo(writeTime(bytes, Varints.putWide(bytes, at, sequence)));
     }
 
-    /** The same, for a caller that knows the kind to be one with the order's fields. */
-    public void writeExecution(Writer out) {
+    private void writeExecution(Writer out) {
         boolean isFill = kind == Kind.FILL;
         int flags = (buy ? 1 : 0) * BUY | (filled != 0 ? TRADED : 0) | (isFill && maker ? MAKER : 0);
         byte[] bytes = out.room(MAX_BYTES);
