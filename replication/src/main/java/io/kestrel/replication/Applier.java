@@ -14,7 +14,7 @@ final class Applier {
     /** About a millisecond of orders, after which a leader's output is worth sending. */
     private static final int STRETCH_BYTES = 24 << 10;
 
-    /** Nobody waits for the output of a node that is far behind, and each hand-off costs it time. */
+    /** Each hand-off costs time, so a stretch takes half of a longer backlog, up to this. */
     private static final int CATCH_UP_BYTES = 256 << 10;
 
     private static final long FAR_BEHIND_NS = 250_000_000;
@@ -104,7 +104,11 @@ final class Applier {
 
     /** About how long the committed entries would take to apply. */
     long committedBacklogNs() {
-        return cost.estimateNs(log.bytesAfter(appliedIndex) - log.bytesAfter(history.commitIndex()));
+        return cost.estimateNs(committedBytes());
+    }
+
+    private long committedBytes() {
+        return log.bytesAfter(appliedIndex) - log.bytesAfter(history.commitIndex());
     }
 
     /** Forgets what it has applied, and known to be committed, beyond its own snapshot. */
@@ -153,7 +157,7 @@ final class Applier {
             check(log.entry(++appliedIndex));
             return hasWork();
         }
-        int mostBytes = isFarBehind() ? CATCH_UP_BYTES : STRETCH_BYTES;
+        int mostBytes = (int) Math.max(STRETCH_BYTES, Math.min(CATCH_UP_BYTES, committedBytes() / 2));
         DirectBuffer entries = appliedIndex < history.commitIndex()
                 ? log.sliceAfter(appliedIndex, history.commitIndex(), mostBytes).entries()
                 : NOTHING;
