@@ -119,6 +119,7 @@ final class Applier {
 
     void skipTo(Snapshot snapshot) {
         appliedIndex = snapshot.index();
+        foreseenIndex = appliedIndex;
         timeMs = snapshot.timeMs();
         paused = false;
         history.commit(snapshot.index());
@@ -157,12 +158,14 @@ final class Applier {
             check(log.entry(++appliedIndex));
             return hasWork();
         }
-        int mostBytes = (int) Math.max(STRETCH_BYTES, Math.min(CATCH_UP_BYTES, committedBytes() / 2));
+        // What was foreseen is the oldest of any backlog, and lies in this core's cache, so it is not kept waiting.
+        long backlogBytes = appliedIndex < foreseenIndex ? 0 : committedBytes();
+        int mostBytes = (int) Math.max(STRETCH_BYTES, Math.min(CATCH_UP_BYTES, backlogBytes / 2));
         DirectBuffer entries = appliedIndex < history.commitIndex()
                 ? log.sliceAfter(appliedIndex, history.commitIndex(), mostBytes).entries()
                 : NOTHING;
         stretch.plan(appliedIndex, timeMs, entries);
-        lent = paused || committedBacklogNs() >= worker.handOffNs();
+        lent = paused || cost.estimateNs(backlogBytes) >= worker.handOffNs();
         if (lent) {
             worker.run(stretch, () -> {});
             return false;
@@ -175,19 +178,16 @@ final class Applier {
     /** The loop would only wait for the commit, so the machine prepares for a stretch's worth of what follows. */
     private void foresee() {
         foreseenIndex = Math.max(appliedIndex, Math.min(foreseenIndex, log.lastIndex()));
-        if (foreseenIndex == log.lastIndex()) {
-            return;
-        }
-        long startNs = platform.nanoTime();
-        long limit = log.position(appliedIndex) + STRETCH_BYTES;
-        while (foreseenIndex < log.lastIndex() && log.position(foreseenIndex) < limit) {
+        while (foreseenIndex < log.lastIndex()
+                && log.bytesAfter(appliedIndex) - log.bytesAfter(foreseenIndex + 1) <= STRETCH_BYTES) {
             Entry entry = log.entry(++foreseenIndex);
             if (entry.type() == Entry.COMMAND) {
+                long startNs = platform.nanoTime();
                 machine.foresee(entry.payload());
+                // A replay has this to do as well.
+                cost.record(platform.nanoTime() - startNs, 0);
             }
         }
-        // A replay has this to do as well.
-        cost.record(platform.nanoTime() - startNs, 0);
     }
 
     private boolean hasWork() {
