@@ -45,11 +45,7 @@ final class RequestRun extends Run {
         }
     }
 
-    long touched;
- @Override
- void touch() { long sum = 0; for (int at = 0; at < count; at++) { sum += requests[at].head + requests[at].likelyFunds; } touched = sum; }
-
- /** Returns where the first item that it has not taken starts. */
+    /** Returns where the first item that it has not taken starts. */
     private int readUsualRequests(PaddedCopy batch) {
         byte[] bytes = batch.bytes();
         int length = batch.length();

@@ -43,11 +43,7 @@ final class ResultRun extends Run {
         }
     }
 
-    long touched;
- @Override
- void touch() { long sum = 0; for (int at = 0; at < count; at++) { sum += results[at].kind + results[at].makerAccount; } touched = sum; }
-
- private void readResults(PaddedCopy excerpt) {
+    private void readResults(PaddedCopy excerpt) {
         byte[] bytes = excerpt.bytes();
         int length = excerpt.length();
         int at = start;

@@ -31,10 +31,7 @@ abstract class Run {
     /** Reads from {@link #start} on, at least one byte, and sets {@link #count} and {@link #end}. No bytes make it throw. */
     abstract void decode(PaddedCopy entry);
 
-    /** Brings the decoded messages over from the core that made them. */
- void touch() {}
-
- final void remember(PaddedCopy entry, long shapeNow) {
+    final void remember(PaddedCopy entry, long shapeNow) {
         if (source.length < end - start) {
             source = new byte[2 * (end - start)];
         }

@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import org.jspecify.annotations.Nullable;
-import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import io.kestrel.protocol.PaddedCopy;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,53 +14,51 @@ import org.agrona.DirectBuffer;
  */
 final class Runs<R extends Run> {
     /** More lines than these runs have would push each other out of the second cache. */
-    private static final int MOST_FORESEEN = 64;
+    private static final int MOST_FORESEEN = 16;
 
     private final OmsState state;
     private final Supplier<R> blank;
     private final Consumer<R> lookahead;
     private final PaddedCopy coming = new PaddedCopy();
-    private final OneToOneConcurrentArrayQueue<R> foreseen = new OneToOneConcurrentArrayQueue<>(MOST_FORESEEN);
-    private final OneToOneConcurrentArrayQueue<R> spare = new OneToOneConcurrentArrayQueue<>(4 * MOST_FORESEEN);
-    private final R own;
-    private @Nullable R lent;
+    private final Deque<R> foreseen = new ArrayDeque<>(MOST_FORESEEN);
+    /** The last used is first, because it is the likeliest to be in the cache. */
+    private final Deque<R> spare = new ArrayDeque<>(MOST_FORESEEN);
 
     Runs(OmsState state, Supplier<R> blank, Consumer<R> lookahead) {
         this.state = state;
         this.lookahead = lookahead;
         this.blank = blank;
- own = blank.get();
     }
 
     /** These messages will probably be applied after those foreseen so far. */
     void foresee(DirectBuffer messages) {
         coming.copy(messages);
-        for (int position = 0; position < coming.length(); ) {
-            R run = spare.poll();
-            run = prepare(run == null ? blank.get() : run, coming, position);
+        for (int position = 0; position < coming.length() && foreseen.size() < MOST_FORESEEN; ) {
+            R run = prepare(coming, position);
             run.remember(coming, state.shape());
+            foreseen.addLast(run);
             position = run.end;
-            while (!foreseen.offer(run)) {
-                Thread.onSpinWait();
+        }
+    }
+
+    /** The run that starts at a position, with its lines in the cache. It is valid until the next call to this object. */
+    R at(PaddedCopy entry, int position) {
+        while (!foreseen.isEmpty()) {
+            R run = foreseen.removeFirst();
+            spare.addFirst(run);
+            if (run.standsFor(entry, position, state.shape())) {
+                // The thread may have lost its core meanwhile.
+                run.lines.fetchAgain();
+                return run;
             }
         }
+        R run = prepare(entry, position);
+        spare.addFirst(run);
+        return run;
     }
 
-    /** The run that starts at a position, with its lines in the cache. It is valid until the next call to this method. */
-    R at(PaddedCopy entry, int position) {
-        if (lent != null) {
-            spare.offer(lent);
-        }
-        lent = foreseen.poll();
-        if (lent != null && lent.standsFor(entry, position, state.shape())) {
-            lent.touch();
- lent.lines.fetchAgain();
-            return lent;
-        }
-        return prepare(own, entry, position);
-    }
-
-    private R prepare(R run, PaddedCopy entry, int position) {
+    private R prepare(PaddedCopy entry, int position) {
+        R run = spare.isEmpty() ? blank.get() : spare.removeFirst();
         run.start = position;
         run.decode(entry);
         run.lines.clear();

@@ -38,10 +38,7 @@ abstract class Region {
     private int zeroedWords;
     private int capacity;
 
-    /** Keeps what the rules write off the line that the lookahead reads. */
- long p1, p2, p3, p4, p5, p6, p7, p8;
-
- /** Of the values that were {@linkplain #addToDigest added} to it, in order. It is the digest in the first layouts. */
+    /** Of the values that were {@linkplain #addToDigest added} to it, in order. It is the digest in the first layouts. */
     long chosenDigest;
 
     /** Of every write and its place. It is a sum, so that no write waits for the one before. */
@@ -49,8 +46,6 @@ abstract class Region {
 
     /** One word of state that changes too often to be kept among the others. An image takes it at its start. */
     long header;
-
- long q1, q2, q3, q4, q5, q6, q7, q8;
 
     /** While an image is being read, it still needs the words below this index. */
     int uncopiedWords;

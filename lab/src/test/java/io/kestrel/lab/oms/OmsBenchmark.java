@@ -1,6 +1,5 @@
 package io.kestrel.lab.oms;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.Tuning;
@@ -103,22 +102,7 @@ final class OmsBenchmark {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long foreseeingNs = 0;
         long allocated = -threads.getCurrentThreadAllocatedBytes();
-        AtomicInteger shown = new AtomicInteger(phase.startsWith("staged") ? 0 : entries.size());
-        AtomicInteger applied = new AtomicInteger();
-        // A trial only: it reads tables while they change, and must not meet one that moves.
-        new Thread(() -> {
-            for (int at; (at = shown.get()) < entries.size(); shown.incrementAndGet()) {
-                while (at > applied.get() + 6) {
-                    Thread.onSpinWait();
-                }
-                host.foresee(entries.get(at).command());
-            }
-        }).start();
-        long startNs = System.nanoTime();
         for (Entry entry : entries) {
-            while (shown.get() <= applied.get()) {
-                Thread.onSpinWait();
-            }
             if (phase.startsWith(COLD)) {
                 evictCaches();
             }
@@ -132,8 +116,7 @@ final class OmsBenchmark {
                 evictCaches();
             }
             requireNonNull(passNs.get(entry.pass())).recordValue(timedApply(entry.command()));
- applied.incrementAndGet(); }
- System.out.print((System.nanoTime() - startNs) / requests + " ns of wall time, ");
+        }
         allocated += threads.getCurrentThreadAllocatedBytes();
         OmsMachine oms = (OmsMachine) host.machine();
         if (oms.strayResults() != 0 || oms.awaitingReceipt(1) != 0) {
