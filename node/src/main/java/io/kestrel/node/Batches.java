@@ -20,7 +20,15 @@ final class Batches {
     private static final int ENTRY_BYTES = 16 << 10;
 
     /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
-    private static final long GROW_NS = 1_000_000;
+    private static final long GROW_NS = 1_500_000;
+
+    /**
+     * Each entry causes a dozen syncs along its path. After one of this size, which means load, the next waits this long even
+     * if the disks are idle: fewer syncs are so much quicker that trades leave sooner. See journal/order-path.md.
+     */
+    private static final int BUSY_BYTES = 2 << 10;
+
+    private static final long BUSY_GAP_NS = 1_200_000;
 
     private record Part(Session gateway, int bytes) {}
 
@@ -34,6 +42,7 @@ final class Batches {
     private final Writer entry = new Writer();
     private List<Part> parts = new ArrayList<>();
     private long proposedNs;
+    private long gapNs;
 
     Batches(ReplicaView replica, Proposer proposer, Valve valve, Confirmations confirmations) {
         this.replica = replica;
@@ -69,8 +78,9 @@ final class Batches {
                 waiting.addLast(gateway);
             }
         }
-        if (!parts.isEmpty() && (!proposer.isCommitting() || nowNs - proposedNs >= GROW_NS)) {
+        if (!parts.isEmpty() && nowNs - proposedNs >= (proposer.isCommitting() ? GROW_NS : gapNs)) {
             proposedNs = nowNs;
+            gapNs = entry.length() >= BUSY_BYTES ? BUSY_GAP_NS : 0;
             propose();
         }
     }

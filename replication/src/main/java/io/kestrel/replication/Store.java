@@ -1,31 +1,25 @@
 package io.kestrel.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Worker;
 import io.kestrel.protocol.metrics.Durations;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** The log and the ballot, and how much of them is on disk. Nothing is promised to a peer before it is. */
 final class Store {
-    private record Piece(String file, boolean first, ByteBuffer bytes) {}
 
     final Log log;
     final Durations syncTimes = new Durations();
 
     private final Platform platform;
-    private final Disk disk;
-    private final Worker worker;
+    private final LogWriter writer;
     private final Witness witness;
     private final Slots slots;
-    private List<Runnable> waiting = new ArrayList<>();
+    private final List<Runnable> waiting = new ArrayList<>();
+    private final ArrayDeque<LogWriter.Batch> syncing = new ArrayDeque<>();
 
     private Ballot ballot;
     private Ballot syncedBallot;
@@ -36,19 +30,13 @@ final class Store {
     /** The serial of the last ballot handed to the disk. The next one goes to the other slot. */
     private long flushedSerial = -1;
 
-    private boolean syncing;
-    private long syncingIndex;
     private long syncStartNs;
     private long usualSyncNs;
     private long lastSyncNs;
 
-    /** Used only by the worker. */
-    private Disk.@Nullable Appender openFile;
-
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;
-        this.disk = disk;
-        this.worker = platform.urgentWorker("log");
+        this.writer = new LogWriter(disk, platform.urgentWorker("log"), witness, this::onSynced);
         this.witness = witness;
         this.slots = slots;
         this.log = log;
@@ -82,7 +70,7 @@ final class Store {
 
     /** How long the sync in progress has taken. */
     long syncAgeNs(long nowNs) {
-        return syncing ? nowNs - syncStartNs : 0;
+        return syncing.isEmpty() ? 0 : nowNs - syncStartNs;
     }
 
     /** A moving mean of finished syncs, in which one stall counts for little. */
@@ -120,7 +108,7 @@ final class Store {
     void cutAfter(long index) {
         log.cutAfter(index);
         syncedIndex = Math.min(syncedIndex, index);
-        syncingIndex = Math.min(syncingIndex, index);
+        syncing.forEach(batch -> batch.lastIndex = Math.min(batch.lastIndex, index));
         testify();
     }
 
@@ -128,7 +116,7 @@ final class Store {
     void restartAfter(long index, long term) {
         log.restartAfter(index, term);
         syncedIndex = index;
-        syncingIndex = index;
+        syncing.forEach(batch -> batch.lastIndex = index);
         testify();
     }
 
@@ -136,45 +124,38 @@ final class Store {
         log.compactThrough(Math.min(index, syncedIndex), syncedSerial, keptBytes);
     }
 
-    /** Starts a sync of whatever has arrived, unless one is under way. */
+    /** Has whatever has arrived synced next. A ballot waits for the disk to rest, so that none is skipped. */
     void flush() {
         slots.poll(platform.nanoTime());
-        if (syncing || (log.isFlushed() && ballot.equals(syncedBallot) && waiting.isEmpty())) {
+        boolean newBallot = !ballot.equals(syncedBallot);
+        if (newBallot ? !syncing.isEmpty() : log.isFlushed() && waiting.isEmpty()) {
             return;
         }
-        List<Piece> pieces = new ArrayList<>(1);
-        long serial = syncedSerial;
-        for (Segment segment : log.unflushed()) {
-            if (segment.flushed < segment.filled) {
-                ByteBuffer bytes = segment.slot.memory().slice(segment.flushed, segment.filled - segment.flushed);
-                pieces.add(new Piece(segment.slot.file(), segment.flushed == 0, bytes));
-                segment.flushed = segment.filled;
-            }
-            serial = segment.header.serial();
+        if (syncing.isEmpty()) {
+            syncStartNs = platform.nanoTime();
         }
-        Ballot next = ballot;
-        boolean newBallot = !next.equals(syncedBallot);
-        long nextSerial = serial;
-        List<Runnable> actions = waiting.isEmpty() ? List.of() : waiting;
-        if (!actions.isEmpty()) {
-            waiting = new ArrayList<>();
+        flushedSerial = ballot.serial();
+        LogWriter.Batch batch = writer.write(log, ballot, newBallot);
+        if (!batch.equals(syncing.peekLast())) {
+            syncing.addLast(batch);
         }
-        syncing = true;
-        syncingIndex = log.lastIndex();
-        syncStartNs = platform.nanoTime();
-        flushedSerial = next.serial();
-        worker.run(() -> write(newBallot ? next : null, pieces), () -> {
-            syncing = false;
-            long tookNs = platform.nanoTime() - syncStartNs;
-            syncTimes.record(tookNs);
-            lastSyncNs = tookNs;
-            usualSyncNs += (Math.min(tookNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
-            syncedBallot = next;
-            syncedIndex = syncingIndex;
-            syncedSerial = nextSerial;
-            testify();
-            actions.forEach(Runnable::run);
-        });
+        if (!waiting.isEmpty()) {
+            batch.actions.addAll(waiting);
+            waiting.clear();
+        }
+    }
+
+    private void onSynced(LogWriter.Batch batch) {
+        syncing.removeFirst();
+        lastSyncNs = platform.nanoTime() - syncStartNs;
+        syncStartNs += lastSyncNs;
+        syncTimes.record(lastSyncNs);
+        usualSyncNs += (Math.min(lastSyncNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
+        syncedBallot = batch.ballot;
+        syncedIndex = batch.lastIndex;
+        syncedSerial = batch.lastSerial;
+        testify();
+        batch.actions.forEach(Runnable::run);
     }
 
     private void change(long term, String votedFor, boolean lostData) {
@@ -187,30 +168,6 @@ final class Store {
     private void testify() {
         if (admitted) {
             witness.write(syncedBallot, syncedIndex, log.termAt(syncedIndex));
-        }
-    }
-
-    private void write(@Nullable Ballot newBallot, List<Piece> pieces) throws IOException {
-        try {
-            if (newBallot != null) {
-                newBallot.write(disk);
-            }
-            for (Piece piece : pieces) {
-                if (piece.first) {
-                    if (openFile != null) {
-                        openFile.close();
-                    }
-                    openFile = disk.createLog(piece.file);
-                }
-                requireNonNull(openFile).append(piece.bytes);
-                if (piece.first) {
-                    disk.syncFolder();
-                }
-            }
-        } catch (IOException e) {
-            // The page cache may now show bytes that the disk does not hold.
-            witness.withdraw();
-            throw e;
         }
     }
 }

@@ -152,6 +152,22 @@ class StoreTest {
     }
 
     @Test
+    void whatComesBeforeTheDiskHasStartedJoinsTheSameSync() throws IOException {
+        append(1, 1, 100);
+        long before = store.syncedIndex();
+        for (int i = 0; i < 100; i++) {
+            store.append(1, 0, Entry.COMMAND, new UnsafeBuffer(new byte[300]));
+            store.flush();
+        }
+        store.cutAfter(before + 70);
+        assertThat(store.syncedIndex()).isEqualTo(before);
+
+        platform.finishJobs();
+        assertThat(store.syncedIndex()).isEqualTo(before + 70);
+        assertThat(open().log.lastIndex()).isEqualTo(before + 100);
+    }
+
+    @Test
     void anotherNodesFolderIsRefused() {
         Settings other = new Settings("cluster", "bus-1", "bus-1-b", List.of(), 1, 8192, 1);
 
