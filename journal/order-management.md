@@ -31,6 +31,8 @@ Transfers have one key for a whole call of up to 10,000 movements, so a million 
 
 One thread takes every request, receipt and result, so 3 million orders a second leaves it 333 ns an order.
 
+[The time to apply an order](applying-orders.md) has the later work, and the roofline.
+
 ### First designs
 
 The first benchmark (`oms/bench` before 516fabb) replayed a recorded log: 40,000 accounts and 600 instruments skewed by

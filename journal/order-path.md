@@ -130,5 +130,5 @@ The middle tenth of trades, on the quiet host with 40,000 connections:
 | Three hops between groups, and through the bus | 0.6 | |
 | To the reader | 0.3 | |
 
-Not built: an acknowledgement from the thread that syncs, which the bare path values at a sixth at most; the look-ahead during a commit; and
-a second thread for a gateway's sends, whose backlog still makes the answers' p99.
+Not built: an acknowledgement from the thread that syncs, which the bare path values at a sixth at most; and a second thread for a gateway's sends, whose backlog still makes the answers' p99. The look-ahead during a commit
+has [its own page](applying-orders.md).
