@@ -22,7 +22,7 @@ public record Tuning(
         long streamBudgetBytes,
         long reportRetentionBytes) {
     public static final Tuning DEFAULT =
-            new Tuning(100, 16 << 20, 128L << 20, 1 << 20, 16L << 20, 5_000, 10L << 30, 1L << 30);
+            new Tuning(75, 16 << 20, 128L << 20, 1 << 20, 16L << 20, 5_000, 10L << 30, 1L << 30);
 
     /** Kafka acknowledges without syncing, so a power cut can cost it a minute of what consumers have already read. */
     private static final long KAFKA_TRIM_MARGIN_MS = 120_000;

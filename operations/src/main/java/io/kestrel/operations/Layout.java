@@ -128,8 +128,10 @@ public final class Layout {
         // A runnable leader may wait this long for a core, and must not be deposed for it.
         double coresPerReplica =
                 (double) host.cores() * hosts.size() / (replicaGroups().size() * replicas);
-        long slack = hosts.size() > 1 || coresPerReplica >= 1.5 ? 1 : coresPerReplica >= 0.75 ? 4 : 10;
-        return Tuning.defaultFor(kafka).withElectionTimeoutMs(slack * Tuning.DEFAULT.electionTimeoutMs());
+        Tuning usual = Tuning.defaultFor(kafka);
+        return hosts.size() > 1 || coresPerReplica >= 1.5
+                ? usual
+                : usual.withElectionTimeoutMs(coresPerReplica >= 0.75 ? 400 : 1_000);
     }
 
     /** A cluster with a new ID whose data folders are under {@code home}. */

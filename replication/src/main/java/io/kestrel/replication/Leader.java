@@ -348,7 +348,7 @@ final class Leader implements Role {
 
     private long noteCheck(long index) {
         checkIndex = index;
-        nextCheckNs = platform.nanoTime() + settings.electionTimeoutNs();
+        nextCheckNs = platform.nanoTime() + settings.patienceNs();
         return index;
     }
 

@@ -71,7 +71,7 @@ final class Progress {
     boolean isHeard(long nowNs) {
         long timeoutNs = settings.electionTimeoutNs();
         return nowNs - heardNs < 3 * timeoutNs
-                || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * timeoutNs);
+                || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * settings.patienceNs());
     }
 
     /** The index after which it needs the leader's log. */

@@ -20,6 +20,11 @@ public record Settings(
         return electionTimeoutNs / 10;
     }
 
+    /** The unit of waits that need not shrink with the election timeout, such as those that outlast TCP's retries. */
+    long patienceNs() {
+        return Math.max(electionTimeoutNs, 100_000_000);
+    }
+
     /** A sync that takes this long is stuck, not slow. */
     long stuckDiskNs() {
         return Math.max(20 * electionTimeoutNs, 2_000_000_000L);

@@ -2,7 +2,9 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.config.Tuning;
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimLink;
@@ -58,12 +60,34 @@ class FailoverTest {
 
             fault.accept(leader.host());
 
-            assertThat(scenario.world.runUntil(
-                            () -> scenario.peersOf(leader).stream().anyMatch(peer -> peer.hasRole("leader")),
-                            40 * World.MILLIS))
+            assertThat(scenario.world.runUntil(() -> hasSuccessor(scenario, leader), 40 * World.MILLIS))
                     .isTrue();
             scenario.healAndAudit();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1", "bus-1"})
+    void byDefaultAStallOfSixtyMillisecondsIsBorneAndALongerOneEndsWithinAHundred(String group) {
+        var tuning = Shape.of(3).tuning().withElectionTimeoutMs(Tuning.DEFAULT.electionTimeoutMs());
+        var scenario = new Scenario(new Shape(3, 1, 1, 1, tuning));
+        Replica leader = scenario.awaitLeader(group);
+        long term = scenario.statusOf(leader).term();
+
+        leader.host().pause();
+        scenario.world.runFor(60 * World.MILLIS);
+        leader.host().resume();
+        scenario.trade(50);
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+
+        leader.host().pause();
+        assertThat(scenario.world.runUntil(() -> hasSuccessor(scenario, leader), 100 * World.MILLIS))
+                .isTrue();
+        scenario.healAndAudit();
+    }
+
+    private static boolean hasSuccessor(Scenario scenario, Replica leader) {
+        return scenario.peersOf(leader).stream().anyMatch(peer -> peer.hasRole("leader"));
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.config.Tuning;
 import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import java.util.List;
@@ -12,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class PacketLossTest {
     private static final long LOST_TWICE_NS = 620 * World.MILLIS;
 
-    private final Scenario scenario = new Scenario(3);
+    private final Scenario scenario = new Scenario(
+            new Shape(3, 1, 1, 1, Shape.of(3).tuning().withElectionTimeoutMs(Tuning.DEFAULT.electionTimeoutMs())));
     private final Replica leader = scenario.awaitLeader("oms-1");
     private final long term = scenario.statusOf(leader).term();
 
