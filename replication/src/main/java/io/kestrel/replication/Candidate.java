@@ -24,8 +24,8 @@ final class Candidate implements Role {
     private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
     private final Set<String> answered = new HashSet<>();
     private boolean pre = true;
+    private boolean asked;
     private long nextAskNs;
-    private long askGapNs;
     private long deadlineNs;
 
     Candidate(Platform platform, Settings settings, History history, Peers peers, Roles roles) {
@@ -35,8 +35,7 @@ final class Candidate implements Role {
         this.peers = peers;
         this.roles = roles;
         this.campaign = platform.random().nextLong();
-        this.nextAskNs = platform.nanoTime();
-        this.deadlineNs = nextAskNs + roles.electionWaitNs();
+        this.deadlineNs = platform.nanoTime() + roles.electionWaitNs();
         preVotes.put(settings.name(), history.standing());
     }
 
@@ -53,10 +52,9 @@ final class Candidate implements Role {
             roles.lead(isMajority(votes) ? Map.of() : votes);
         } else if (nowNs - deadlineNs >= 0) {
             roles.onCampaignLost(explain());
-        } else if (nowNs - nextAskNs >= 0) {
-            // A member that was asked just before it saw the leader go has refused, and will not a moment later.
-            askGapNs = Math.min(2 * askGapNs + settings.heartbeatNs() / 20, settings.heartbeatNs() / 2);
-            nextAskNs = nowNs + askGapNs;
+        } else if (!asked || nowNs - nextAskNs >= 0) {
+            asked = true;
+            nextAskNs = nowNs + settings.heartbeatNs() / 2;
             PeerMessage ask = new PeerMessage.AskVote(
                     history.term() + (pre ? 1 : 0), pre, campaign, history.log.lastIndex(), history.log.lastTerm());
             for (Member member : history.membership.current()) {
@@ -72,8 +70,8 @@ final class Candidate implements Role {
         pre = false;
         roles.enterTerm(history.term() + 1, settings.name());
         history.store.whenSynced(() -> votes.put(settings.name(), history.standing()));
-        nextAskNs = platform.nanoTime();
-        deadlineNs = nextAskNs + roles.electionWaitNs();
+        asked = false;
+        deadlineNs = platform.nanoTime() + roles.electionWaitNs();
     }
 
     void onVote(String from, PeerMessage.Vote vote) {

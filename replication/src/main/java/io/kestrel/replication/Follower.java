@@ -123,11 +123,14 @@ final class Follower implements Role {
         }
     }
 
-    void onClose(Link closed) {
-        if (closed.equals(link)) {
-            link = null;
-            campaignNs = platform.nanoTime() + turnNs();
+    /** Returns whether it was the leader's link. */
+    boolean onClose(Link closed) {
+        if (!closed.equals(link)) {
+            return false;
         }
+        link = null;
+        campaignNs = platform.nanoTime() + turnNs();
+        return true;
     }
 
     void onStillLeading() {

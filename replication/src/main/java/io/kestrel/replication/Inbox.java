@@ -77,8 +77,8 @@ public final class Inbox {
             if (each.equals(link) || (gone.pair != 0 && requireNonNull(callers.get(each)).pair == gone.pair)) {
                 callers.remove(each);
                 each.close();
-                if (roles.current() instanceof Follower follower) {
-                    follower.onClose(each);
+                if (roles.current() instanceof Follower follower && follower.onClose(each) && !stopped) {
+                    voter.onLeaderLost();
                 }
             }
         }

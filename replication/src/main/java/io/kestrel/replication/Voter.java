@@ -2,9 +2,12 @@ package io.kestrel.replication;
 
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import org.jspecify.annotations.Nullable;
 
 /** Answers candidates. A recovering node answers too, but says that it is one, and then counts only among all. */
 final class Voter {
+    private record Question(String from, Link link, PeerMessage.AskVote ask, long heardNs) {}
+
     private final Platform platform;
     private final Settings settings;
     private final History history;
@@ -13,6 +16,7 @@ final class Voter {
     private final Roles roles;
     private final Store store;
     private long grantedCampaign;
+    private @Nullable Question lastPreVote;
 
     Voter(Platform platform, Settings settings, History history, Peers peers, Candidacy candidacy, Roles roles) {
         this.platform = platform;
@@ -29,6 +33,7 @@ final class Voter {
                 ? Long.compare(ask.lastTerm(), history.log.lastTerm())
                 : Long.compare(ask.lastIndex(), history.log.lastIndex());
         if (ask.pre()) {
+            lastPreVote = new Question(from, link, ask, platform.nanoTime());
             reply(link, ask, preVote(from, ask, logOrder));
             return;
         }
@@ -43,6 +48,14 @@ final class Voter {
                 follower.campaignAt(platform.nanoTime() + roles.electionWaitNs());
             }
             store.whenSynced(() -> reply(link, ask, ask.term() == store.term()));
+        }
+    }
+
+    /** A member that saw the leader go a moment sooner has been refused, and need not wait to ask again. */
+    void onLeaderLost() {
+        Question last = lastPreVote;
+        if (last != null && platform.nanoTime() - last.heardNs < settings.heartbeatNs()) {
+            onAsk(last.from, last.link, last.ask);
         }
     }
 

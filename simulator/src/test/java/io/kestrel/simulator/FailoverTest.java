@@ -3,6 +3,9 @@ package io.kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.Tuning;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.replication.PeerMessage;
 import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
@@ -10,9 +13,13 @@ import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +95,73 @@ class FailoverTest {
 
     private static boolean hasSuccessor(Scenario scenario, Replica leader) {
         return scenario.peersOf(leader).stream().anyMatch(peer -> peer.hasRole("leader"));
+    }
+
+    /** A turn's time is read at its start, so a deadline of "now" that is set within it would wait for the next. */
+    @Test
+    void eachStepOfAFailoverIsTakenInTheTurnThatAllowsIt() {
+        var scenario = new Scenario(3);
+        Replica old = scenario.awaitLeader("oms-1");
+        scenario.peersOf(old).forEach(peer -> peer.host().setStepNs(1));
+        Map<String, Long> firstNs = new HashMap<>();
+        BiConsumer<Host, String> note = (host, step) -> firstNs.putIfAbsent(host + " " + step, scenario.world.nowNs());
+        scenario.world
+                .trace()
+                .onEvent((host, event) ->
+                        firstNs.putIfAbsent(host + " " + event.split(" ", -1)[0], scenario.world.nowNs()));
+        scenario.world.trace().onSend((link, frame) -> note.accept(link.local(), stepOf(frame)));
+        scenario.world.trace().onReceive((link, frame) -> note.accept(link.local(), "got " + stepOf(frame)));
+
+        old.host().crash();
+        Replica next = scenario.awaitSuccessorOf(old);
+        scenario.trade(10);
+
+        assertThat(firstNs.get(next + " vote asked"))
+                .isNotNull()
+                .isEqualTo(firstNs.get(next + " got pre-vote granted"));
+        assertThat(firstNs.get(next + " Fence")).isNotNull().isEqualTo(firstNs.get(next + " leading"));
+        assertThat(firstNs.get(next + " SubscribeFor")).isEqualTo(firstNs.get(next + " leading"));
+    }
+
+    @Test
+    void aFollowerThatSeesTheLeaderGoLastGrantsThePreVoteThatItHadRefused() {
+        var scenario = new Scenario(3);
+        Replica old = scenario.awaitLeader("matching-1");
+        List<Replica> members = scenario.group("matching-1").replicas();
+        Replica late = members.get((members.indexOf(old) + 2) % 3);
+        List<String> steps = new ArrayList<>();
+        scenario.world.trace().onReceive((link, frame) -> steps.add(link.local() + " got " + stepOf(frame)));
+        scenario.world.trace().onSend((link, frame) -> steps.add(link.local() + " " + stepOf(frame)));
+        scenario.world.network().cut(List.of(old.host()), List.of(late.host()));
+        List<SimLink> fromOld = scenario.world.network().linksOf(late.host()).stream()
+                .filter(link -> link.identity().subject().equals(old.name()))
+                .toList();
+        old.host().crash();
+        scenario.exchange.await("it is asked", () -> steps.contains(late + " got pre-vote asked"));
+        assertThat(steps).doesNotContain(late + " pre-vote granted");
+
+        steps.clear();
+        fromOld.forEach(SimLink::close);
+        scenario.awaitSuccessorOf(old);
+
+        assertThat(steps)
+                .filteredOn(step -> step.startsWith(late.name()) && step.contains("pre-vote"))
+                .startsWith(late + " pre-vote granted");
+    }
+
+    private static String stepOf(DirectBuffer frame) {
+        try {
+            if (frame.getByte(0) >= NodeMessage.FIRST_TAG) {
+                return NodeMessage.CODEC.decode(frame).getClass().getSimpleName();
+            }
+            PeerMessage message = PeerMessage.CODEC.decode(frame);
+            if (message instanceof PeerMessage.AskVote ask) {
+                return ask.pre() ? "pre-vote asked" : "vote asked";
+            }
+            return message instanceof PeerMessage.Vote vote && vote.pre() && vote.granted() ? "pre-vote granted" : "";
+        } catch (MalformedException ofATrader) {
+            return "";
+        }
     }
 
     @Test

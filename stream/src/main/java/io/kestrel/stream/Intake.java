@@ -66,7 +66,7 @@ public final class Intake {
     }
 
     public void poll(long nowNs) {
-        if (leading && reading == null && nowNs - retryNs >= 0) {
+        if (leading && reading == null && platform.nanoTime() - retryNs >= 0) {
             reading = new Reading();
             source.readAfter(host.inlet(stream).tail(), reading);
         }

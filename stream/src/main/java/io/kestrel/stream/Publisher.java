@@ -143,7 +143,8 @@ public final class Publisher {
     /** Returns whether more could be sent at once. */
     public boolean poll(long nowNs) {
         receiver.poll(nowNs);
-        if (epoch != null && attempt == null && nowNs - retryNs >= 0) {
+        // A restart in this very turn is later than nowNs, and the next turn may be a tick away.
+        if (epoch != null && attempt == null && platform.nanoTime() - retryNs >= 0) {
             attempt = new Attempt(nowNs);
             receiver.fence(epoch, attempt);
         }
