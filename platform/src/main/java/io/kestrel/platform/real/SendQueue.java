@@ -17,7 +17,11 @@ final class SendQueue {
     /** In use while there are no chunks. */
     private final byte[] own = new byte[OWN_BYTES];
 
-    private @Nullable ArrayDeque<ByteBuf> chunks;
+    /** The oldest chunk, which is usually the only one. */
+    private @Nullable ByteBuf first;
+    /** Made only for a backlog, since a queue for each send was half of a gateway's garbage. */
+    private @Nullable ArrayDeque<ByteBuf> later;
+
     private long bytes;
 
     /** How large the last chunk became. A link's turns are much alike. */
@@ -28,7 +32,7 @@ final class SendQueue {
     }
 
     void addFrame(DirectBuffer frame, int offset, int length) {
-        if (chunks == null && bytes + Integer.BYTES + length <= OWN_BYTES) {
+        if (first == null && bytes + Integer.BYTES + length <= OWN_BYTES) {
             int at = (int) bytes;
             own[at] = own[at + 1] = own[at + 2] = 0;
             own[at + 3] = (byte) length;
@@ -44,7 +48,7 @@ final class SendQueue {
     /** Takes all that remains of {@code from}. */
     void add(ByteBuffer from) {
         int length = from.remaining();
-        if (chunks == null && bytes + length <= OWN_BYTES) {
+        if (first == null && bytes + length <= OWN_BYTES) {
             from.get(own, (int) bytes, length);
         } else {
             chunkWithRoom(length).writeBytes(from);
@@ -54,43 +58,45 @@ final class SendQueue {
 
     /** Some of the oldest bytes, outside the heap and valid until the next call. The queue must not be empty. */
     ByteBuffer peek(ByteBuffer scratch) {
-        if (chunks == null) {
+        if (first == null) {
             return scratch.clear().put(own, 0, (int) bytes).flip();
         }
-        ByteBuf first = chunks.getFirst();
         return first.internalNioBuffer(first.readerIndex(), first.readableBytes());
     }
 
     /** Drops bytes that {@link #peek} has shown. */
     void skip(int count) {
         bytes -= count;
-        if (chunks == null) {
+        if (first == null) {
             System.arraycopy(own, count, own, 0, (int) bytes);
-        } else if (!chunks.getFirst().skipBytes(count).isReadable()) {
-            usualChunkBytes = Math.min(chunks.getFirst().writerIndex(), FULL_CHUNK_BYTES);
-            chunks.removeFirst().release();
-            chunks = chunks.isEmpty() ? null : chunks;
+        } else if (!first.skipBytes(count).isReadable()) {
+            usualChunkBytes = Math.min(first.writerIndex(), FULL_CHUNK_BYTES);
+            dropFirst(first);
         }
     }
 
     void clear() {
-        if (chunks != null) {
-            chunks.forEach(ByteBuf::release);
+        while (first != null) {
+            dropFirst(first);
         }
-        chunks = null;
         bytes = 0;
     }
 
+    private void dropFirst(ByteBuf chunk) {
+        chunk.release();
+        first = later == null ? null : later.pollFirst();
+    }
+
     private ByteBuf chunkWithRoom(int needed) {
-        if (chunks == null) {
+        if (first == null) {
             int size = Math.max(Math.max(LEAST_CHUNK_BYTES, usualChunkBytes), (int) bytes + needed);
-            chunks = new ArrayDeque<>(1);
-            chunks.add(Scratch.POOL.directBuffer(size).writeBytes(own, 0, (int) bytes));
+            first = Scratch.POOL.directBuffer(size).writeBytes(own, 0, (int) bytes);
         }
-        ByteBuf last = chunks.getLast();
+        ByteBuf last = later == null || later.isEmpty() ? first : later.getLast();
         if (last.writableBytes() < needed && last.writerIndex() + needed > FULL_CHUNK_BYTES) {
             last = Scratch.POOL.directBuffer(Math.max(needed, FULL_CHUNK_BYTES));
-            chunks.add(last);
+            later = later != null ? later : new ArrayDeque<>();
+            later.add(last);
         }
         return last.ensureWritable(needed);
     }
