@@ -320,30 +320,31 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (events == 0) {
             events = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
         }
-        boolean workLeft = events >= readsPerTurn;
+        boolean inputLeft = events >= readsPerTurn;
         // However long the rest of a turn takes, input that waits gets a third of the time.
-        while (workLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
-            workLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+        while (inputLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
+            inputLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
         }
         long nowNs = nanoTime();
         readNs = nowNs;
-        if (!workLeft) {
+        if (!inputLeft) {
             unreadSinceNs = nowNs;
         }
-        pace.onPolled(nowNs, events, workLeft);
+        pace.onPolled(nowNs, events, inputLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
             io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
             nowNs = nanoTime();
         }
 
+        boolean workLeft = inputLeft;
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);
         }
-        if (running) {
-            workLeft |= network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
-        } else if (!failed) {
+        if (!running && !failed) {
             network.unwritten.writeAll();
+        } else if (running && !(inputLeft && network.unwritten.leaveToSiblings())) {
+            workLeft |= network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
         }
         pace.onWorked(nowNs, nanoTime());
         return workLeft;

@@ -47,11 +47,24 @@ final class Unwritten {
         unhurried.add(link);
     }
 
+    /**
+     * For a loop that is behind with its reading: leaves all of a client's writes to its siblings, if they have taken all
+     * that it left them before. Returns whether it has.
+     */
+    boolean leaveToSiblings() {
+        settle();
+        if (isServer || writers == null || !lent.isEmpty()) {
+            return false;
+        }
+        lend(dialled, 0);
+        return dialled.isEmpty();
+    }
+
     /** Writes what even a turn with no time to spare must. Returns whether any are left. */
     boolean writeSome() {
         settle();
         if (!isServer) {
-            lend(dialled);
+            lend(dialled, WriteBatch.WRITES);
         }
         while (!dialled.isEmpty()) {
             dialled.remove().flush();
@@ -93,7 +106,7 @@ final class Unwritten {
 
     /** Returns about how many links that was. */
     private int writeNext() {
-        lend(callers);
+        lend(callers, WriteBatch.WRITES);
         int links = 1;
         if (!dialled.isEmpty()) {
             dialled.remove().flush();
@@ -118,9 +131,9 @@ final class Unwritten {
         return isAnyHurried() || !unhurried.isEmpty();
     }
 
-    private void lend(ArrayDeque<TcpLink> links) {
+    private void lend(ArrayDeque<TcpLink> links, int kept) {
         int batches = Math.min(MOST_BATCHES, Math.max(USUAL_BATCHES, links.size() / WriteBatch.WRITES / 2));
-        while (writers != null && links.size() > WriteBatch.WRITES && lent.size() < batches) {
+        while (writers != null && links.size() > kept && lent.size() < batches) {
             WriteBatch batch = empty.removeLast();
             while (!batch.isFull() && !links.isEmpty()) {
                 links.remove().flushInto(batch);

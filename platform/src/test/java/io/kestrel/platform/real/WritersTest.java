@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -151,6 +152,36 @@ class WritersTest {
             }));
 
             clients.forEach(client -> assertThat(client.awaitFrame()).containsExactly(1));
+        }
+    }
+
+    @Test
+    void aClientThatIsBehindWithItsReadingSendsWithoutASiblingToo() throws IOException {
+        try (Loopback net = new Loopback();
+                Writers writers = new Writers("writer", 0);
+                EventLoop behind = EventLoop.client("behind", Tls.NONE, 1, net.failure::complete)) {
+            Recorder server = net.listen();
+            behind.execute(() -> {
+                behind.shareWrites(writers);
+                behind.add(nowNs -> {
+                    // A task counts as input, so every poll is full.
+                    behind.execute(() -> {});
+                    return false;
+                });
+                behind.network().connect(net.address, NODE, new Recorder() {
+                    @Override
+                    public void onFrame(Link link, DirectBuffer frame) {
+                        link.send(frame);
+                    }
+                });
+            });
+            Link link = server.awaitOpen();
+
+            for (int i = 0; i < 100; i++) {
+                byte[] frame = numbered(i);
+                net.server.execute(() -> link.send(new UnsafeBuffer(frame)));
+                assertThat(server.awaitFrame()).isEqualTo(frame);
+            }
         }
     }
 
