@@ -15,6 +15,9 @@ import org.agrona.collections.MutableLong;
 
 /** Any number of trader sessions on one loop. Its work in a cycle depends only on those that have something to do. */
 public final class TraderLoop {
+    /** A cycle dials one lost session again, and another for each such time that it took, so a slow loop gets through them too. */
+    private static final long REDIAL_NS = 500_000;
+
     final Platform platform;
     final Timers timers = new Timers();
 
@@ -25,11 +28,14 @@ public final class TraderLoop {
     final Request request = new Request();
     final Report report = new Report();
 
+    private final ArrayDeque<TraderSession> lost = new ArrayDeque<>();
     private final ArrayDeque<TraderSession> unflushed = new ArrayDeque<>();
     private final Map<Address, MutableLong> framesByGateway = new HashMap<>();
+    private long polledNs;
 
     public TraderLoop(Platform platform) {
         this.platform = platform;
+        this.polledNs = platform.nanoTime();
     }
 
     /** Starts connecting as the account that a trade key names. Accounts spread themselves over the gateways. */
@@ -46,15 +52,24 @@ public final class TraderLoop {
      */
     public boolean poll(long nowNs) {
         boolean more = timers.poll(nowNs);
+        for (long left = 1 + Math.max(0, nowNs - polledNs) / REDIAL_NS; left > 0 && !lost.isEmpty(); left--) {
+            lost.remove().connect();
+        }
+        polledNs = nowNs;
         for (TraderSession session = unflushed.poll(); session != null; session = unflushed.poll()) {
             session.flush();
         }
-        return more;
+        return more || !lost.isEmpty();
     }
 
     /** Counts what all of this loop's connections have had from one gateway. */
     MutableLong framesFrom(Address gateway) {
         return framesByGateway.computeIfAbsent(gateway, first -> new MutableLong());
+    }
+
+    /** When a gateway is lost, dialling for all of its sessions at once would hold up those of the other gateways. */
+    void redialSoon(TraderSession session) {
+        lost.add(session);
     }
 
     void flushSoon(TraderSession session) {

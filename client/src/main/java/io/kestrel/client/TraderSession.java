@@ -171,7 +171,7 @@ public final class TraderSession {
         int rounds = Math.min(++failures / gateways.size(), 10);
         long waitNs = rounds == 0 ? 0 : Math.min(FIRST_RETRY_NS << (rounds - 1), LAST_RETRY_NS);
         long jitteredNs = waitNs / 2 + loop.platform.random().nextLong(waitNs / 2 + 1);
-        loop.timers.at(loop.platform.nanoTime() + jitteredNs, this::connect);
+        loop.timers.at(loop.platform.nanoTime() + jitteredNs, () -> loop.redialSoon(this));
         listener.onDisconnected(cause);
     }
 

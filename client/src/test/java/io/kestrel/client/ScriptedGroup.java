@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -34,6 +35,8 @@ final class ScriptedGroup implements Platform, Network {
             .toList();
 
     private final Map<String, Node> nodes = new HashMap<>();
+    private final List<Node> dialled = new ArrayList<>();
+    private final RandomGenerator random = new SplittableRandom(1);
     private long nowNs;
     private long term;
 
@@ -62,6 +65,13 @@ final class ScriptedGroup implements Platform, Network {
         return node;
     }
 
+    /** The links that have been asked for since the last call. */
+    List<Node> dialled() {
+        List<Node> news = List.copyOf(dialled);
+        dialled.clear();
+        return news;
+    }
+
     Node elect(String name) {
         return node(name).say(new NodeMessage.Leadership(++term, true, MEMBERS));
     }
@@ -70,6 +80,7 @@ final class ScriptedGroup implements Platform, Network {
     public Link connect(Address address, Key key, Link.Listener listener) {
         Node node = new Node(listener);
         nodes.put(address.host(), node);
+        dialled.add(node);
         return node;
     }
 
@@ -95,7 +106,7 @@ final class ScriptedGroup implements Platform, Network {
 
     @Override
     public RandomGenerator random() {
-        throw new UnsupportedOperationException();
+        return random;
     }
 
     @Override
