@@ -62,7 +62,11 @@ over half of a core, so on 32 cores orders waited 6 to 34 ms at p99 to get in, a
 
 **Lanes that sleep** save 2.6 cores, and we tried them again with a short slice from the scheduler, in one run on 32 cores. A trade took 5.8 / 12.5 with a slice of
 1 ms and 5.7 / 16.9 with 0.5 ms, against 5.5 / 11.0 with spinning lanes, 5.6 / 10.1 with the gateways' yield, and 5.6 / 11.5 with a short slice for gateways alone. So lanes
-still spin, but yield.
+still spin, but yield. On 8 cores sleeping was no worse, at 3.1 / 6.5 against 2.9 / 7.9 as medians of six runs, so that is not settled.
+
+**A lane that is behind with its reading** then made much of the answers' tail, since its sends were too few a turn to be lent. It now leaves them all to its
+siblings. At 100,000 orders/s on 8 cores an answer's p99 went from 14.4, 16.5, 13.6 and 47 to 13.3, 12.9, 11.7 and 16.3, and on 32 cores from 21 to 17. Polling twice as often, in gateways or
+in lanes, gained nothing there.
 
 ## A quiet venue
 
@@ -82,7 +86,16 @@ this disk allows. Reading reports from the leader while it is quiet was not buil
 
 ## A lost gateway
 
-On the 8-core machine, one of two gateways with 9,000 traders each was killed at 40,000 orders/s. The other's traders waited up to 2.6 to 3.4 s before
-these changes, and 1.9 to 3.0 s after them, in three runs each on a slow host. In a profile the two lanes were full and the gateway's loop was not. A lane
-carries traders of both gateways, dials for all the lost ones at once, and spends a fifth of its time in the kernel's search for ports. So this measures the
-generator, and what a gateway does to bystanders is still open. Handshakes have no lower priority than orders.
+On the 8-core machine, one of two gateways with 9,000 traders each was killed at 40,000 orders/s. The other's traders had a p99 of 7 to 35 ms before that, and
+the target is 1.5 times as much. We expected handshakes to swamp the gateway. But in a profile the lanes were full and its loop was not: a lane
+carries traders of both gateways, and dialled for all the lost ones at once. Cells are three runs, in ms. The second and fourth rows were patches.
+
+| Four lanes that | The others' p99 in the worst half second | The lost traders' |
+| --- | --- | --- |
+| Dial at once | 419, 607, 555 | 980, 1,423, 1,267 |
+| Each carry one gateway's traders | 80, 166, 111 | 1,181, 1,683, 1,346 |
+| **Dial one a turn** | 328, 224, 300 | 1,108, 1,037, 1,168 |
+| Each carry one gateway's, which starts two handshakes a turn | 92, 125, 123 | 1,457, 1,694, 1,768 |
+
+The second row is what independent traders would see, about ten times their usual wait for 1.5 s. Rationing handshakes did not help it. Its worst
+half second is the third, so the resends and missed reports that follow the logons are the next suspect. The target is missed.
