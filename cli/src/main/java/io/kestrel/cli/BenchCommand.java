@@ -87,7 +87,6 @@ final class BenchCommand implements Callable<Integer> {
                     faults(config));
             figures = benchmark.figures(benchmark
                     .prepare(scratch, System.out::println)
-                    .awaitWarmNodes()
                     .threads(threads)
                     .saveIn(recordFolder)
                     .run());

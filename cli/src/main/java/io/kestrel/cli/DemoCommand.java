@@ -8,6 +8,7 @@ import io.kestrel.lab.bench.ScratchCluster;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.monitoring.console.Console;
 import io.kestrel.operations.Host;
+import io.kestrel.operations.WarmUpPlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ final class DemoCommand implements Callable<Integer> {
         Figures figures;
         try (ScratchCluster scratch = cluster.create(Benchmark.connectionsFor(host));
                 Console console = new Console(scratch.cluster(), 0)) {
+            WarmUpPlan.keepBrief(scratch.cluster());
             ClusterConfig config = scratch.cluster().config();
             System.out.printf(
                     Locale.ROOT,

@@ -42,7 +42,7 @@ final class Warming {
         folder = cluster.process(node.name()).warmUpFolder();
         IoUtil.delete(folder.toFile(), true);
         boolean hasRoom = folder.toFile().getParentFile().getUsableSpace() >= LEAST_FREE_BYTES;
-        plan = hasRoom ? WarmUpPlan.ofThisProcess(cluster.config(), node) : WarmUpPlan.NONE;
+        plan = hasRoom ? WarmUpPlan.ofThisProcess(cluster, node) : WarmUpPlan.NONE;
         if (plan != WarmUpPlan.NONE) {
             PrivateFiles.folder(folder);
         }

@@ -208,7 +208,7 @@ public final class Cluster implements AutoCloseable {
     /** Waits for the nodes on this machine that warm up in full, but little longer than they may take. */
     public void awaitWarm() throws IOException {
         List<NodeProcess> warming = new ArrayList<>(localProcesses());
-        warming.removeIf(process -> WarmUpPlan.of(config, process.node(), Host.local()) != WarmUpPlan.FULL);
+        warming.removeIf(process -> WarmUpPlan.of(this, process.node()) != WarmUpPlan.FULL);
         Await.until(
                 WarmUpPlan.FULL.limit().plusSeconds(2),
                 () -> warming.stream().noneMatch(process -> Files.exists(process.warmUpFolder())));

@@ -2,6 +2,8 @@ package io.kestrel.operations;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 
 /** How much a node practises as it starts. */
@@ -12,6 +14,7 @@ public enum WarmUpPlan {
     /** Until the code is compiled. */
     FULL(Duration.ofSeconds(13));
 
+    private static final String BRIEF_MARK = ".brief-warm-up";
     private static final int LEAST_HEAP_MIB = 256;
     private static final int LEAST_CORES = 4;
     /** A smaller venue is unlikely to open at a rate that cold code cannot take, and should start quickly. */
@@ -28,16 +31,29 @@ public enum WarmUpPlan {
     }
 
     /** For the node that this process runs. Under a limit on its memory, all of that is left to its state. */
-    public static WarmUpPlan ofThisProcess(ClusterConfig config, NodeConfig node) {
-        return ProcessLimits.own().areSet() ? NONE : of(config, node, Host.local());
+    public static WarmUpPlan ofThisProcess(Cluster cluster, NodeConfig node) {
+        return ProcessLimits.own().areSet() ? NONE : of(cluster, node);
     }
 
-    static WarmUpPlan of(ClusterConfig config, NodeConfig node, Host host) {
+    /** For a throwaway cluster that should start at once, and whose own load climbs slowly enough to warm it. */
+    public static void keepBrief(Cluster cluster) throws IOException {
+        Files.createFile(cluster.file().resolveSibling(BRIEF_MARK));
+    }
+
+    static WarmUpPlan of(Cluster cluster, NodeConfig node) {
+        return of(
+                cluster.config(),
+                node,
+                Host.local(),
+                Files.exists(cluster.file().resolveSibling(BRIEF_MARK)));
+    }
+
+    static WarmUpPlan of(ClusterConfig config, NodeConfig node, Host host, boolean keptBrief) {
         if (node.group().equals(NodeConfig.LEDGER)
                 || host.cores() < config.nodesBeside(node)
                 || node.heapMib() < LEAST_HEAP_MIB) {
             return NONE;
-        } else if (host.cores() >= LEAST_CORES && config.accounts() >= LEAST_ACCOUNTS) {
+        } else if (!keptBrief && host.cores() >= LEAST_CORES && config.accounts() >= LEAST_ACCOUNTS) {
             return FULL;
         }
         return node.isReplica() ? BRIEF : NONE;

@@ -24,6 +24,7 @@ class WarmUpPlanTest {
         Host host = new Host(cores, gib << 30);
         ClusterConfig config = new Layout(host).accounts(accounts).toConfig(Path.of("/venue"));
 
-        assertThat(WarmUpPlan.of(config, config.node(node), host)).isEqualTo(expected);
+        assertThat(WarmUpPlan.of(config, config.node(node), host, false)).isEqualTo(expected);
+        assertThat(WarmUpPlan.of(config, config.node(node), host, true)).isNotEqualTo(WarmUpPlan.FULL);
     }
 }

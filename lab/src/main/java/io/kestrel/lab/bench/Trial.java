@@ -49,7 +49,6 @@ public final class Trial {
     private Duration warmUp = Duration.ZERO;
 
     private boolean endsWithScript;
-    private boolean awaitsWarmNodes;
     private @Nullable Path recordFolder;
 
     /**
@@ -108,12 +107,6 @@ public final class Trial {
         return this;
     }
 
-    /** Begins when {@code kestrel up} would have returned, and not as soon as the cluster can trade. */
-    public Trial awaitWarmNodes() {
-        awaitsWarmNodes = true;
-        return this;
-    }
-
     /** Writes the record, and the tape as {@code tape.csv}, before checking them. */
     public Trial saveIn(@Nullable Path folder) {
         if (folder != null) {
@@ -140,9 +133,7 @@ public final class Trial {
         log.accept("Starting " + cluster.config().nodes().size() + " processes in " + scratch.folder() + " ("
                 + Files.getFileStore(scratch.folder()).type() + ")");
         Waiting.forResult(scratch.inBackground("up", cluster::up));
-        if (awaitsWarmNodes) {
-            cluster.awaitWarm();
-        }
+        cluster.awaitWarm();
         ClusterStatus before = cluster.status();
         log.accept("Depositing and connecting");
         Director director = new Director();
