@@ -98,10 +98,43 @@ We had suspected a freed block, or our own aliasing. Neither was involved.
 - We expected the rings' pages to make pauses long. They are humongous, used again and never copied. We also expected an object
   for each order in the gateway, and there is none: its pause goes to scanning some 3,000 cards of old objects.
 
+## After warming up
+
+[The warm-up](warm-up.md) ends with a concurrent collection, so the first one of trading no longer copies what start-up made. Every
+stop of the JVM in 30 s at 300,000 requests/s over 40,000 connections, in ms, in one run:
+
+| | Collections |
+| --- | --- |
+| Order management's leader | 2.7, 1.8, 2.1 |
+| Its followers | 2.7; 5.8 |
+| Matching | None |
+| The bus's leader | 2.4, 4.6 |
+| Each of four gateways | Two, of 3 to 12 |
+| Each ledger | Seven, of 2 to 10 |
+| The generator | None |
+
+No replica or gateway had any other safepoint. Java 17 had stopped them whenever its 10 KiB buffer for relinking calls was
+full, so that now has 512. Since that run, names in messages are decoded without garbage, which was a tenth of a replica's. A link
+also no longer makes a queue for each send, which was half of a gateway's. `OrderGarbageTest` keeps both machines free of garbage for each order.
+
+## First touches
+
+The first touch of a huge page took 7 to 11 ms in our virtual machines, unless the guest had just freed it. We traced page faults
+with async-profiler's `page-faults` event.
+
+| Cause | Cost | Cure |
+| --- | --- | --- |
+| An array of state moves to a large block, on the same entry in every replica | 7 times in order management's first 25 s and 8 in matching's | Blocks that are touched at the end of the warm-up. No such fault was left. In 4 s runs on 8 cores, waits showed no difference beyond the noise |
+| A snapshot's long backlog was freed and mapped again | Once after each such snapshot | It shrinks in place |
+| `allocateDirect` zeroes a log's 16 MiB in one call, and a collection must wait for it with all other threads stopped | 65 ms on a leader, once in two runs | Touch and free as much just before. Alone, the call then took 0.5 to 1.1 ms in 14 of 15 tries, against 8 to 54 in 11 of 15 |
+
+Otherwise no thread that applies met a fresh huge page in 38 s at full load.
+
 ## What is left
 
-- The first collection of matching and the bus comes during trading, and copies what start-up made.
-- Decoding makes a record, an array and boxes for each message: about a third of a replica's garbage.
+- Messages and turns still make garbage: records, arrays, boxes, slices and lambdas, none over 6% of the whole. It stops order
+  management's leader for about 2 ms every 10 s, which is too rare to reach the p99.
+- A gateway's collection takes 3 to 12 ms, of which scanning some 4,000 cards of its connections is the largest part.
 - A ledger's garbage is mostly from checking rows of `changes` that it reads back. It delays postings, but no trade or answer.
 
 ## A gateway's sends
