@@ -68,6 +68,13 @@ still spin, but yield. On 8 cores sleeping was no worse, at 3.1 / 6.5 against 2.
 siblings. At 100,000 orders/s on 8 cores an answer's p99 went from 14.4, 16.5, 13.6 and 47 to 13.3, 12.9, 11.7 and 16.3, and on 32 cores from 21 to 17. Polling twice as often, in gateways or
 in lanes, gained nothing there.
 
+## What is left
+
+One run of 12 s at 52b9972, on a quiet host and with the replicas' own changes of that time: a trade took 5.3 / 11.4 and an answer 7.1 / 18.0, with a p99.9 of 26. Gateways
+used 6.9 cores. So the answer's p99 is still above the trade's. The way from order management's leader back through a gateway takes 2.6 ms at the median and 11 for the slowest 1%. By
+arithmetic, about 1 ms of the median is the wait of the follower that gets its entries every 2 ms. Reading from the other would put the sorting of reports on the commit's path, and was not tried.
+Eight cores for the whole cluster are out of reach over loopback, where the gateways' kernel alone needs four. Answers during a refill were not measured again.
+
 ## A quiet venue
 
 A paced loop used to rest after every poll, so an order met a resting gateway on its way in and out. Now polls that find little may come at once,
