@@ -69,7 +69,7 @@ longer holds up acknowledgements and heartbeats.
 
 Merging a turn's batches gains nothing, because a turn usually reads one. Holding them does: an order waits 0.3 to 0.9 ms
 longer to get in, and every later commit is shorter, since the nodes share a disk and sync less often. The hold is at most
-1 ms, so that a long round trip between machines does not add to itself. Rounds for the whole log gained no more, and are more code.
+1.5 ms, so that a long round trip between machines does not add to itself. Rounds for the whole log gained no more, and are more code.
 
 ## Leaders that stay awake
 
@@ -109,7 +109,47 @@ With every replica taking snapshots without a break, and 1,000 connections:
 
 The cost is all in the commits, not in applying: the log's syncs queue behind the snapshot's on the one disk. Pacing lowers the
 median's rise in step with the rate, and leaves the p99 alone, while a snapshot would take several times as long, and so would the
-replay. We kept full speed, and [made snapshots rare](replay-first.md). Direct writes and the syncs of stream segments were not tried.
+replay. We first kept full speed, and [made snapshots rare](replay-first.md). They are now [direct and paced](background-writes.md).
+
+## Inside a commit
+
+Every replica wrote the time of each step of each entry, and the files were joined. Means in us of the middle fifth, by the quicker follower, before
+the changes below:
+
+| | Order management | Matching | Bus |
+| --- | --- | --- | --- |
+| To the follower's loop | 169 | 142 | 104 |
+| Waiting for the sync before | 122 | 38 | 99 |
+| Waking the log's thread | 51 | 53 | 45 |
+| The write and the flush | 416 | 458 | 397 |
+| Back to the loop, and its acknowledgement | 108 | 89 | 64 |
+| To the leader, and its own sync | 124 | 74 | 74 |
+
+The disk is about 70% busy, so [fewer requests](background-writes.md) make every sync quicker. 56eac96 holds all of these designs behind switches.
+Cells are a trade's p50 / p90 in ms over 40,000 connections. The p99 of a sixth of a run is mostly luck.
+
+| Each by itself | Withheld 7 s | 27 s | 64 s | Kept |
+| --- | --- | --- | --- | --- |
+| None | 6.56 / 9.1 | 6.59 / 10.2 | 9.67 / 20.8 | |
+| The log's thread acknowledges | 6.34 / 8.7 | 6.34 / 9.1 | 9.66 / 19.5 | No |
+| That, and it starts its next write itself | 6.11 / 8.4 | 6.13 / 8.2 | 9.20 / 25.4 | The second half |
+| Followers always apply on their second thread | 6.33 / 8.4 | 6.40 / 9.3 | 9.42 / 21.3 | No |
+| A follower becomes the spare only after six lost races | 6.59 / 8.9 | 6.55 / 8.8 | 9.82 / 18.5 | No |
+| An entry of requests at most every 1.2 ms | 6.54 / 8.8 | 6.38 / 8.8 | 9.37 / 18.6 | Yes, under load |
+
+| Together | 5 s | 12 s | 32 s |
+| --- | --- | --- | --- |
+| The first three | 6.12 / 8.1 | 7.12 / 10.4 | 7.59 / 11.6 |
+| And a lasting spare, fed every 5 ms | 5.99 / 8.1 | 6.84 / 9.8 | 7.36 / 12.3 |
+| That, and the gap of 1.2 ms | 5.80 / 8.7 | 6.27 / 9.3 | 6.92 / 11.4 |
+| That without the gap, with receipts held 0.5 ms for their results | 5.68 / 8.0 | 6.68 / 9.5 | 7.28 / 11.4 |
+| With the gap, and the bus holding results too | 5.86 / 8.1 | 6.51 / 9.4 | 6.89 / 11.6 |
+
+- Acknowledging from the log's thread gains 0.2 ms. But a second thread must then write the link and the witness, and with TLS, whose records are numbered, it
+  cannot prepare the frame. So it would help only where nodes share a machine, at the most delicate place in Raft.
+- Followers that hand over would throw away what their loop has just fetched during the commit.
+- A spare that is fed every 5 ms delays the reports that it serves. Held receipts gain nothing on top of the gap.
+- An entry every 0.4 ms, not 1, gets an order in 0.3 ms sooner and its trade out 0.8 ms later.
 
 ## Against 0.2.0
 
