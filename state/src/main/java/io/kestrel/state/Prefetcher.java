@@ -75,7 +75,6 @@ public final class Prefetcher {
     }
 
     private void read(int first) {
-        // The compiler neither keeps fields in registers nor unrolls a loop across reads outside the heap.
         long[] listed = addresses;
         int count = size;
         if (first == count) {
