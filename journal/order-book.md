@@ -2,7 +2,8 @@
 
 The aim was five times exchange-core 0.5.3 on one thread, at most 64 bytes an order, and no input that makes matching
 slow. **The memory target is met. The speed target is not: we reach 3.6 times like for like, and 2.6 with our decoding and
-encoding counted.** The first sections are about choosing the structure. [The second round](#the-second-round) kept it.
+encoding counted.** The first sections are about choosing the structure. [The second round](#the-second-round) kept it, and
+[the third](#the-third-round) has the roofline and each trick's own gain.
 
 ## The first comparison
 
@@ -118,6 +119,97 @@ nothing else while they come. Three or four of those lines serve `cancel_all`, f
 That is not a limit of the machine. One design that we did not build keeps new orders far from the best price out of the
 tree until they have survived a while. We estimated a fifth off on exchange-core's tape, where most cancels aim at recent
 orders, and a loss on the burst workload, where few orders are cancelled.
+
+## The third round
+
+All of this is from a 4-core AMD EPYC virtual machine on a busy host, where one program's speed varied by a factor of two
+from minute to minute. **It made matching no quicker.** It removed what gained nothing, which paid for part of the
+[full digest](checked-state.md#the-digest).
+
+### Roofline
+
+For each request of exchange-core's tape, with 100,000 resting orders and blocks of 256. Times are a profile's shares of
+218 ns. Lines are those that a stage is first to touch in its batch, counted in the checked mode.
+
+| Stage | ns | Lines | With 5 million resting | Burst workload | What bounds it |
+| --- | --- | --- | --- | --- | --- |
+| Decoding | 22 | | | | 185 instructions |
+| Look-ahead: working out addresses | 47 | | | | 78 instructions for each level of a tree, and five or six passes |
+| Look-ahead: waiting for lines | 41 | 7.4 | 7.6 | 9.5 | About 10 ns for each that misses the core's cache |
+| Resting, cancelling and filling | 68 | 0.3 | 0.5 | 1.0 | Over 400 instructions to rest an order; 11 to 18 writes a request; jumps on its kind |
+| Encoding results | 19 | | | | Six varints for 0.6 of the requests |
+| Merges, growing the index, the receipt and the rest | 21 | 0.3 | 0.4 | 1.3 | |
+| All | 218 | 8.0 | 8.5 | 11.8 | |
+
+The eight lines are 2.2 of branches, 2.0 of orders, 1.6 of leaves, 1.0 of the index, 0.8 of piles and 0.3 of sides. If all
+missed they would take 80 ns, and Java cannot compute while it waits for them. Five times exchange-core was 129 ns here.
+**But memory is not the bound.** With a block's lines fetched beforehand, a request still took 212 ns, against 245 with the
+caches emptied. With 20 million resting orders the wait is 27% of the time. The rest is some 900 instructions, by our
+estimate, with no part over a tenth. Five times needs fewer structures for each order, or more threads.
+
+### Each trick by itself
+
+Variants ran in one process with a node's flags, taking turns every 50,000 or 100,000 requests, in 3 to 12 processes. Cells are
+the change in time **without** the trick. Copies of one variant differed by up to 2%, and by 5% in the cells with a star.
+
+| Trick | 100,000 resting | 5 million | Elsewhere | Kept |
+| --- | --- | --- | --- | --- |
+| Fetching the tops of piles | +8%* | | Burst +9%* | yes |
+| Fetching a target's neighbours in its pile | 0%* | +7%* | | yes |
+| Fetching the first leaves and makers of takers | +3% | +4% | Burst -1%* | yes |
+| Following a bucket's chain one step, and trusting what was found | +1% | 0 to +4%* | Sparse prices +10% | yes |
+| A table of small instruments' books | +6%* | | | yes |
+| Searching a branch without jumps | +4% | +3% | | yes |
+| Comparing two of a leaf's keys at a time | +1% | 0% | Burst +3%* | removed |
+| A key without a jump on the side | +1 to +2%, three times | | | yes, narrowly |
+| `ReadAhead` | | | A sweep +50%, `cancel_all` +40% | yes |
+| Fetching for `ClosedOrders` | 0%* | +2%* | A sweep +15%, `cancel_all` +10% | yes |
+| Fetching before leaves merge | 0% | -1%* | `cancel_all` +14% | yes |
+| Updating buckets, piles and the best price without jumps (`d15b845`) | -3% | 0%* | | removed |
+| Fetching before a `fok`'s sums | | | `fok_short` -8% | removed |
+
+| New, and lost | Change in time |
+| --- | --- |
+| Keeping the varints of a result's sequence and time from the last result | 0%, though it saves about 30 instructions a request |
+| Giving up shortcuts for 15 batches after they miss (`70e3103`) | Sparse prices -10%, but burst +5% |
+| Looking ahead while the block is being committed (`d6a4dd9`) | 14 to 23% less after the commit, which is 3 to 26 us a block, for 31 to 41% more work |
+| Fewer and wider writes when a leaf or an order is made | 0 to -1% |
+| A plain loop in `Prefetcher` | +2%, and -3% at sparse prices |
+
+A node's flags, which forbid the compiler to drop branches never taken, cost about a tenth: 256 to 277 ns against 218 to 261, in
+five pairs. Java 25 took 230 to 272 ns beside them.
+
+We had believed that the compiler reloads every field after an access outside the heap. Its output shows that it does not. What
+it spends is a check of each collaborator for null, and registers spilled around each rare call.
+
+### Where it stands
+
+At `6574d4f`, in turn, one process each, in millions of requests a second.
+
+| `bench-book --tape`, codec included | 100,000 resting | 5 million |
+| --- | --- | --- |
+| exchange-core, Java 17 | 1.77, 1.32, 1.55 | 2.23, 1.85, 2.70 |
+| exchange-core, Java 25 | 1.60, 1.59, 2.28 | 1.43, 1.69, 2.39 |
+| Before this round (`f5af58e`), Java 17 | 5.03, 4.16, 4.11 | 5.53, 5.72, 3.95 |
+| Now, Java 17 | 4.66, 3.52, 3.96 | 4.26, 3.35, 3.92 |
+| Now, Java 25 | 4.19, 4.68, 3.95 | 3.53, 5.49, 5.37 |
+
+Taking turns in one process, which resolves more, the new code takes 4 to 7% longer than the old. With a node's flags and
+100,000 resting, they are level.
+
+The next table is the whole machine with a node's flags, and with its receipts and results checksummed and copied into real
+stream buffers. Cells are the median 50,000 requests of a run. Three million a second has slack only in the small books.
+
+| Flow | Java 17 | Java 25 |
+| --- | --- | --- |
+| exchange-core's tape, 100,000 resting | 4.6, 6.9, 4.1 | 5.1, 8.3, 4.3 |
+| `hot`, 100,000 resting | 4.6, 7.6, 6.3 | |
+| Burst workload, after 1.2 million requests | 2.9, 4.1, 2.9 | |
+| The same with cold caches, in blocks of 100 | 2.7, 3.9, 3.3 | |
+| The same in blocks of 600 | 3.5, 3.8, 2.4 | |
+| `steady`, 20 million resting | 5.2, 3.2, 3.3 | 5.5, 4.4, 2.9 |
+| `hot`, 20 million | 5.5, 3.1, 2.8 | |
+| `sparse`, 20 million | 2.8, 3.5, 2.8 | 4.1, 3.7, 3.3 |
 
 ## Long requests
 

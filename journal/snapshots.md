@@ -83,8 +83,8 @@ Snapshots have since become [due by time](leadership.md#replay-by-time), and a l
 State began as pages of `long[]` (`d647ef2`). It moved outside the heap before we measured it, because the collector would
 copy each new page, and every node's heap would have to be sized for its books. Each array is now one block from `realloc`.
 
-- The price is that Java 17's compiler reloads object fields after each access outside the heap. Hot code therefore takes a
-  record's address once (`Pool.view`, `Pool.edit`).
+- The price is that nothing checks an address, so tests run in a [checked mode](checked-state.md). Hot code takes a record's
+  address once (`Pool.view`, `Pool.edit`).
 - Java 17 cannot call `madvise`, but glibc does so for large blocks under `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. With 5
   million orders, the worst block while the books grew was 0.6-2.0 ms with it and 13-26 ms without. The rate was 3.5 against
   2.6 M requests/s, though the second figure was taken beside other benchmarks.
