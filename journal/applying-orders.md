@@ -65,6 +65,7 @@ That trial ended the stretch at the last foreseen entry. The code takes a stretc
 | --- | --- | --- |
 | Shorter varints, and a method for each common report (0a7558a) | 13 to 21 ns on receipts, 3 to 8% in all, warm | Yes |
 | Money rules with plain branches in place of masks (b48f55c) | No loss that shows: 421 against 421 warm, 565 against 556 cold | Yes |
+| Looking ahead for an amended order's funds, totals and changes | `quoting`: 1,282 to 1,122 warm, 1,108 to 890 foreseen. `burst` is unchanged | Yes |
 | A stretch takes half of a long backlog | With 10 ms waiting, 91 to 95% of the time is applying, against 81 to 92% | Yes |
 | The second thread polls for 0.5 ms after a stretch | 89 to 98%, for a core | No |
 | Runs of 64, 256 or 512 messages in place of 128 | Within 2% | No |

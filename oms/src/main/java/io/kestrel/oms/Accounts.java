@@ -8,6 +8,7 @@ import io.kestrel.state.IntArray;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Prefetcher;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -247,6 +248,14 @@ final class Accounts {
     long extra(int slot, int field) {
         int at = slot * EXTRA_FIELDS + field;
         return at < extras.length() ? extras.get(at) : 0;
+    }
+
+    /** Lists the line that counts an account's amends, if it has one. */
+    void listAmendCount(int slot, Prefetcher lines) {
+        int at = slot * EXTRA_FIELDS + PENDING_AMENDS;
+        if (at < extras.length()) {
+            lines.add(extras.lineOf(at));
+        }
     }
 
     void setExtra(int slot, int field, long value) {

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import io.kestrel.state.Prefetcher;
 
 /**
  * The reduces and amends of open orders that matching has yet to answer. An order itself has the terms of its last
@@ -151,6 +152,13 @@ final class Amends {
             count++;
         }
         return count;
+    }
+
+    /** Lists the line of an order's changes, if it has one. */
+    void listChanges(long orderAddress, Prefetcher lines) {
+        if (indexOf(orderAddress) < changes.length()) {
+            lines.add(changes.lineOf(indexOf(orderAddress)));
+        }
     }
 
     int dearest(long orderAddress) {

@@ -17,6 +17,7 @@ final class RequestLookahead {
     private final Collateral collateral;
     private final OrderPages pages;
     private final OpenOrders orders;
+    private final Amends amends;
     private final ResendWindows windows;
 
     private final Worklist entering = new Worklist();
@@ -27,12 +28,15 @@ final class RequestLookahead {
     /** Reduces and amends, which read their targets. */
     private final Worklist changing = new Worklist();
 
+    private final long[] targets = new long[Run.MESSAGES];
+
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
         collateral = new Collateral(state);
         pages = state.pages;
         orders = state.orders;
+        amends = state.amends;
         windows = state.windows;
     }
 
@@ -56,6 +60,9 @@ final class RequestLookahead {
 
         listPageTurns(requests, lines);
         listTargets(requests, lines);
+        lines.fetchAndKeep();
+
+        listTargetsFunds(requests, lines);
         lines.fetchAndKeep();
     }
 
@@ -110,7 +117,16 @@ final class RequestLookahead {
 
     private void listTargets(Incoming[] requests, Prefetcher lines) {
         for (int at = 0; at < changing.size; at++) {
-            lines.add(orders.view(pages.order(changing.keys[at], requests[changing.owners[at]].target)));
+            targets[at] = orders.view(pages.order(changing.keys[at], requests[changing.owners[at]].target));
+            lines.add(targets[at]);
+        }
+    }
+
+    private void listTargetsFunds(Incoming[] requests, Prefetcher lines) {
+        for (int at = 0; at < changing.size; at++) {
+            lines.add(holdings.lineOf(OpenOrders.holding(targets[at])), orders.lineOfTotals(targets[at]));
+            amends.listChanges(targets[at], lines);
+            accounts.listAmendCount(requests[changing.owners[at]].slot, lines);
         }
     }
 

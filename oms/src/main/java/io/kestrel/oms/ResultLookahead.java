@@ -6,13 +6,14 @@ import io.kestrel.state.Prefetcher;
 /**
  * Pulls into the cache what the next results will need, as {@link RequestLookahead} does. */
 final class ResultLookahead {
-    /** For one result: a fill that empties two pages. */
-    static final int MOST_LINES = 23;
+    /** For one result: a fill of two amended orders that empties two pages. */
+    static final int MOST_LINES = 27;
 
     private final Accounts accounts;
     private final Holdings holdings;
     private final Venue venue;
     private final OpenOrders orders;
+    private final Amends amends;
     private final OrderPages pages;
 
     private final long[] requests = new long[2 * Run.MESSAGES];
@@ -32,6 +33,7 @@ final class ResultLookahead {
         holdings = state.holdings;
         venue = state.venue;
         orders = state.orders;
+        amends = state.amends;
         pages = state.pages;
     }
 
@@ -55,7 +57,7 @@ final class ResultLookahead {
         listOrders(lines);
         lines.fetchAndKeep();
 
-        listFunds(lines);
+        listFunds(run.slots, lines);
         lines.fetchAndKeep();
     }
 
@@ -141,10 +143,14 @@ final class ResultLookahead {
         }
     }
 
-    private void listFunds(Prefetcher lines) {
+    private void listFunds(int[] slots, Prefetcher lines) {
         for (int at = 0; at < named.size; at++) {
             lines.add(holdings.lineOf(OpenOrders.holding(records[at])));
             lines.add(orders.lineOfTotals(records[at]));
+            if (OpenOrders.has(records[at], OpenOrders.CHANGED)) {
+                amends.listChanges(records[at], lines);
+                accounts.listAmendCount(slots[at], lines);
+            }
         }
     }
 }
