@@ -152,7 +152,7 @@ final class Lane implements DutyCycle {
             Account account = new Account(keys.get(accounts.size()));
             accounts.put(account.session.account(), account);
         }
-        boolean more = scoreboard.isStarted() && (inOrder ? takeTurn() : sendWhatIsDue(nowNs));
+        boolean more = scoreboard.isStarted() && (inOrder ? takeTurn(nowNs) : sendWhatIsDue(nowNs));
         return traders.poll(nowNs) || more;
     }
 
@@ -198,7 +198,10 @@ final class Lane implements DutyCycle {
     }
 
     /** Returns true to keep watching while another lane has the turn, since nothing else would wake this one. */
-    private boolean takeTurn() {
+    private boolean takeTurn(long nowNs) {
+        if (nowNs - scoreboard.startNs() < 0) {
+            return true;
+        }
         if (holdsTurn && answers.rows() == nextRow && !isNextInTurn()) {
             holdsTurn = false;
             scoreboard.passTurn();
