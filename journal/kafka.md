@@ -128,6 +128,29 @@ Single runs on warm brokers, p99 in ms, against 21.1 unchanged:
 
 Neither was kept. What did matter was the brokers' own warm-up, and it helped 0.1.0 as much.
 
+### On a slow host
+
+With one broker, clustered bursts and two failovers, output once fell 18 s behind. Linux divides a busy machine's time by session. Every
+node starts its own, while the brokers and the load generator shared one. On 8 cores, the brokers' threads waited for a core twelve times as long as they ran, and
+the nodes' about twice. Local brokers now have a session each. 
+
+The profile also showed each reader compiling Kafka's consumer for over a minute. We had a fetch of our own already, so readers use that. At 30,000
+orders a second on those 8 cores, which were full in every run, for 15 s after 40 s, in turn:
+
+| Readers | Trade p50 / p99, ms | The same less the answers' p50 | Cores, each ledger |
+| --- | --- | --- | --- |
+| Kafka's consumer | 51 / 108, 44 / 98, 28 / 67 | 32, 29, 20 | 0.31 to 0.44 |
+| Our fetch (chosen) | 39 / 91, 30 / 80, 50 / 94 | 23, 20, 26 | 0.26 to 0.33 |
+| Also, ledgers rest 40 ms a step and commit their cursors once a second | 33 / 117, 20 / 46, 34 / 87 | 18, 11, 19 | 0.17 to 0.26 |
+
+The saving in processor time is clear, and that in waits is within the host's noise. The last row is not kept: its two parts were not timed apart,
+restores read those cursors, and resting had gained nothing on 32 cores.
+
+| Option | Outcome |
+| --- | --- |
+| Let order management read uncommitted | Nothing to gain. Batches are in no transaction, and a broker gives no consumer more than its replicas hold. So trades no longer pass `Holdback` on Kafka |
+| Send the next batch once the leading broker alone has the last (`acks=1`), leaving out the later check that this would need | The hop at 90,000 a second: p50 5.0, 3.8, 4.3 ms against 5.8, 5.2, 5.7, but p99 58, 51, 54 against 13, 11, 12. Not kept |
+
 ## A process's first fence
 
 After every process was killed, at a load average of 90 on 32 cores, first fences took 5.0 to 5.2 s, and later ones 0.8 to 1.5 s.
@@ -135,9 +158,34 @@ We guessed that the client started only at the election. It starts on every repl
 before the client was ready. Samples of the publishing thread put three quarters of a first fence in loading some 3,000 classes, one part after
 another, and up to a tenth in a follower's look at every broker's settings, behind which the fence queued.
 
-Now the parts load side by side, from before the snapshot is read, and the trimming thread looks at the settings. A fence asked for as
-a fresh process starts took a median of 1.83 s before (1.69 to 2.30) and 1.51 s after (1.36 to 1.69), in seven alternating runs each. The machine was
-busy, at a load of about 70, and the whole fault was not run again. The work is no smaller, so a host with no core to spare gains little.
+Loading the parts side by side, from before the snapshot is read, gained a fifth: 1.83 s became 1.51 s. The work was no smaller, and
+still came after the election. Now it comes before, as a replay does:
+
+- A starting replica waits until it has rehearsed a fence against Kafka, which also loads what TLS or SASL needs.
+- A follower keeps its connections to the topic's leader and to the coordinator (`Standby`). Connecting earlier only strengthens the connection rule.
+- The fence asks the coordinator on its own connection. The admin client could first ask a frozen broker where that is.
+- A request to a broker ends once Kafka has dropped that broker, and not at its timeout.
+
+A new process's first write, in ms from its election, on an 8-core virtual machine, in turn. Each busy loop had a session of its own.
+
+| Elected | Before | After | The start now takes |
+| --- | --- | --- | --- |
+| At once | 1,029, 782, 951 | 245, 235, 221 | 660 to 740 |
+| After 3 s | 187, 165, 212 | 160, 157, 144 | 600 to 790 |
+| At once, beside 24 busy loops | 11,254, 11,940, 9,289 | 3,689, 4,133, 4,522 | 5,000 to 6,700 |
+
+The last row is still far from a second. A fence is six replicated writes in a row, and there one took 150 to 310 ms. None can be made in
+advance, since the first already shuts the leader out. What is left to load after the election is about 70 classes.
+
+**A breach that was not one.** An audit saw a trade reach the ledger 6.58 s after an election, and we suspected the fence. The log shows that
+it took 0.77 s. `tail` had the new trades within a second, and a `status` that ended 3.7 s in shows every ledger's cursor past them. The audit was
+deleting the old leader's folder under a lock that it also needed to look at the ledgers. Each folder now has its own.
+
+## Beside release 0.2.0
+
+`PreviousReleaseTest` upgrades a loaded cluster on three brokers, with each release publishing to the other's readers and fencing the other.
+It needed no change. By reading, one case remains: a leader of 0.2.0 that fences in the moment between a newer node's `EndTxn` and its
+marker takes the coordinator for stuck. It goes on under the spare ID, which is safe, but without `Alter` on the cluster its output waits.
 
 ## Other decisions
 
