@@ -15,7 +15,7 @@
     </dependency>
     <!-- Only Authority needs it. Optional, to keep 10 MB out of every client. -->
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><optional>true</optional></dependency>
-    <!-- Only Lifeline needs it, which no client uses. -->
+    <!-- Only Libc needs it, which no client uses. -->
     <dependency><groupId>net.java.dev.jna</groupId><artifactId>jna</artifactId><version>5.17.0</version><optional>true</optional></dependency>
   </dependencies>
 </project>

@@ -38,8 +38,13 @@ public enum Urgency {
 
     /** Applies to the calling thread, and to those that it starts. Its nice value is relative to the thread's own. */
     public void assume() {
-        if (enabled) {
-            ask();
+        try {
+            if (enabled) {
+                ask();
+            }
+        } catch (LinkageError noJna) {
+            // It is only a wish, and must cost no thread its work. Lifeline logs the cause.
+            enabled = false;
         }
     }
 

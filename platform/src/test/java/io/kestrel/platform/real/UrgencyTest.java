@@ -2,6 +2,7 @@ package io.kestrel.platform.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
@@ -16,6 +17,30 @@ class UrgencyTest {
 
         assertThat(after(Urgency.LOG::ask)).isEqualTo(usual);
         assertThat(after(Urgency.BACKGROUND::ask)).isEqualTo(new Scheduled(Math.min(19, usual.nice + 10), 3));
+    }
+
+    @Test
+    void workGoesOnWhereJnaCannotBeLoaded() throws Exception {
+        Process java = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djna.nounpack=true",
+                        "-Djna.nosys=true",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Asker.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(java.getInputStream()).asString(StandardCharsets.UTF_8).contains("went on");
+    }
+
+    static final class Asker {
+        public static void main(String[] args) {
+            Urgency.enable();
+            Urgency.LOOP.assume();
+            Urgency.LOG.assume();
+            System.out.println("went on");
+        }
     }
 
     private static Scheduled after(Runnable asking) throws Exception {
