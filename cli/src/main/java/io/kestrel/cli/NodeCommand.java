@@ -36,7 +36,6 @@ final class NodeCommand extends ClusterCommand {
         }
         Collector.requireSound();
         try (Closeable claim = cluster.process(name).claim()) {
-
             if (node.isReplica() && !Streams.kind(node.group()).equals("bus")) {
                 new GenerationRecord(cluster.file())
                         .markStarted(cluster.config().generation());

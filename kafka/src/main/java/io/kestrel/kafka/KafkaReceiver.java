@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes a stream to its topic. The loop's side only queues; {@link TopicWriter} has the protocol. */
 final class KafkaReceiver implements Receiver {
-
     private static final long SESSION_GAP_MS = 50;
 
     /** After a refusal that takes an operator, whose repair needs room between two fences. */

@@ -159,7 +159,6 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         settings.put("isolation.level", "read_committed");
         settings.put("auto.offset.reset", "none");
         settings.put("allow.auto.create.topics", false);
-
         settings.put("fetch.max.wait.ms", fetchWaitMs);
         settings.put("max.partition.fetch.bytes", fetchBytes);
         settings.put("receive.buffer.bytes", -1);

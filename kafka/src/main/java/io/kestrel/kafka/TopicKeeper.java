@@ -63,7 +63,7 @@ final class TopicKeeper implements AutoCloseable {
         watch.round(session, sweep);
     }
 
-    /** Looks at the settings that do not stop the stream.  */
+    /** Looks at the settings that do not stop the stream. */
     void inspect() {
         var topics = new Topics(brokers);
         List<String> found = new ArrayList<>();

@@ -29,7 +29,6 @@ final class TopicReader implements AutoCloseable {
     private final String stream;
     private final TopicPartition partition;
     private final Landmarks landmarks;
-
     private final Writer messages = new Writer();
     private final Deque<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = new ArrayDeque<>();
     private @Nullable LeaderLog log;

@@ -114,7 +114,6 @@ final class Depth {
     }
 
     private long sumChildren(int branch, int count, long enough) {
-
         long sum = 0;
         for (int index = 0; index < count && sum < enough; index++) {
             sum = plus(sum, total(branches.child(branch, index), enough - sum));
@@ -123,7 +122,6 @@ final class Depth {
     }
 
     private long sumOrders(int leaf, int count) {
-
         long sum = 0;
         for (int rank = 0; rank < count; rank++) {
             sum = plus(sum, orders.quantity(leaves.order(leaf, rank)));

@@ -52,7 +52,6 @@ final class Detour {
     private long lossyUntilNs;
 
     Detour(Platform platform, ReplicaView replica, Handovers handovers, Routes routes, long timeoutNs) {
-
         this.platform = platform;
         this.replica = replica;
         this.handovers = handovers;

@@ -154,7 +154,6 @@ final class Feeds {
             rewinds = buffers.rewinds();
             readers.forEach(Session::close);
             readers.clear();
-
             sorter = null;
         }
         boolean more = sorter != null && sorter.poll(nowNs);

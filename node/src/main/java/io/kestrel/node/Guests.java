@@ -11,7 +11,6 @@ import io.kestrel.stream.MessageBuffer;
  * the disk that they can fill without harm: a quarter of one stream's budget, and of that a quarter for each key.
  */
 record Guests(Host host, Buffers buffers, long budgetBytes) {
-
     boolean hasRoom(String stream, String publisher) {
         BusMachine bus = (BusMachine) host.machine();
         String holder = bus.publisherOf(stream);

@@ -29,7 +29,6 @@ final class Lead {
 
     void onWatch(Session session) {
         session.watching = true;
-
         session.send(new NodeMessage.Leadership(
                 announced.term(), announced.leading(), announced.members(), replica.isFollowing()));
     }

@@ -46,7 +46,6 @@ final class Pressures {
 
     /** The worst of the group's disks and logs, its streams and the bus behind them. Orders and reports are apart. */
     Pressure overall() {
-
         Pressure worst = ofGroupsDisks();
         for (Route route : routes.all()) {
             String stream = route.buffer.name();

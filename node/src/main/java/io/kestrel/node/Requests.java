@@ -85,7 +85,6 @@ final class Requests {
     }
 
     void forget(Session session) {
-
         confirmations.forget(session);
         session.forgetRequests();
     }
@@ -95,7 +94,6 @@ final class Requests {
         long attempt = fence.attempt();
         if (screen(session, stream, attempt, fence.epoch())) {
             Optional<Relay> relay = relayOf(session, stream);
-
             propose(
                     session,
                     new LogCommand.Fence(

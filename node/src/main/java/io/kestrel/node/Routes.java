@@ -94,7 +94,6 @@ final class Routes {
 
     private Route routeOf(MessageBuffer buffer) {
         String stream = buffer.name();
-
         if (kind.equals("bus")) {
             LongSupplier consumedId = () -> host.machine().trimLimit(stream);
             TrimMargin margin = new TrimMargin(groups.trimMarginNs());

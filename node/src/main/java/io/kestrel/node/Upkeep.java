@@ -109,7 +109,6 @@ final class Upkeep {
 
     /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
     void onLeadWon() {
-
         if (generation > 1 && !kind.equals("bus") && host.isBlank()) {
             proposer.propose(new LogCommand.StartGeneration(generation, visibleStreams()), applied -> {});
         }

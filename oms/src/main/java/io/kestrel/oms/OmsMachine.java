@@ -153,7 +153,6 @@ public final class OmsMachine implements Machine {
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
-
         // The receipts for one share of a dead gateway's cancels start the next.
         leases.onTime(timeMs);
         receipts.onBlock(matchingGroup(stream, RECEIPTS), block);

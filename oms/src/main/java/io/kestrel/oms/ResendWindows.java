@@ -121,7 +121,6 @@ final class ResendWindows {
 
     /** Each step is reversible, so a change in any one field always shows. */
     private static long hash(Incoming request) {
-
         long hash = stir((long) request.instrument << Integer.SIZE | request.head);
         return stir(stir(hash + request.price) + request.quantity) + request.target;
     }

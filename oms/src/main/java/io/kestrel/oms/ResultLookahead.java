@@ -3,8 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.FlatResult;
 import io.kestrel.state.Prefetcher;
 
-/**
- * Pulls into the cache what the next results will need, as {@link RequestLookahead} does. */
+/** Pulls into the cache what the next results will need, as {@link RequestLookahead} does. */
 final class ResultLookahead {
     /** For one result: a fill of two amended orders that empties two pages. */
     static final int MOST_LINES = 27;

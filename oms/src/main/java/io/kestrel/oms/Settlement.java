@@ -31,7 +31,6 @@ final class Settlement {
     private final ChangeWriter changes;
 
     private final ResultReader results;
-
     private final Trade trade = new Trade();
 
     Settlement(
@@ -115,7 +114,6 @@ final class Settlement {
         boolean buys = (fill.takerBuys != 0) != maker;
         long betterBy =
                 buys ? OpenOrders.price(orderAddress) - fill.price : fill.price - OpenOrders.price(orderAddress);
-
         int instrument = OpenOrders.instrument(orderAddress);
         long paid = collateral.amountPaid(instrument, buys, fill.price, fill.quantity);
         long received = collateral.amountReceived(instrument, buys, fill.price, fill.quantity);

@@ -5,7 +5,6 @@ import io.kestrel.state.Prefetcher;
 
 /** Some of a batch's messages, and what each will need from one table. */
 final class Worklist {
-
     /** Hashes, and then the records that they lead to. A fill concerns two orders. */
     final int[] keys = new int[2 * Run.MESSAGES + 1];
 

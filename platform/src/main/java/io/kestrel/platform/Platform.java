@@ -18,7 +18,7 @@ public interface Platform {
 
     Network network();
 
-    /** A new lane for blocking work, independent of the others. */
+    /** A new lane for blocking work, independent of the others. It may have to give way to threads that orders wait for. */
     Worker worker(String name);
 
     /** The same, for brief jobs that orders wait for. */

@@ -5,7 +5,6 @@ import io.kestrel.protocol.Pressure;
 
 /** How fit this node is to lead, whatever its role. That decides who stands first or takes over, and never a vote. */
 final class Candidacy {
-
     final Backoff givingWay = new Backoff();
 
     Pressure diskPressure = Pressure.NONE;
@@ -65,7 +64,6 @@ final class Candidacy {
     }
 
     PeerMessage.Fitness fitness() {
-
         return new PeerMessage.Fitness(
                 applier.appliedIndex(),
                 applier.backlogNs(),

@@ -18,7 +18,6 @@ final class Compactor {
     private final Snapshots snapshots;
     private final Applier applier;
     private final Agreement agreement;
-
     private final Log log;
     private long dueAfterBytes;
     private long dueAtSpentNs;
@@ -33,7 +32,6 @@ final class Compactor {
         this.snapshots = history.snapshots;
         this.applier = applier;
         this.agreement = agreement;
-
         this.log = history.log;
         this.turns = turns;
         heldUntilNs = platform.nanoTime();
@@ -67,8 +65,8 @@ final class Compactor {
         // So would it slow a node that is catching up.
         due = due && (!patient || (snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
         due = due && (!isHeld() || history.isFull());
-        // What a node replays by itself may yet be given up by a forced admission.
         boolean urgent = wanted || !patient || isHeld();
+        // What a node replays by itself may yet be given up by a forced admission.
         if ((wanted || (due && !awaited && hasLeader)) && !snapshots.isBusy()) {
             wanted = false;
             drawThresholds();

@@ -142,7 +142,6 @@ final class Installer {
         if (piece.gone()) {
             abandon();
         } else if (piece.bytes().capacity() == 0) {
-
             file.finish(() -> install(link, file));
         } else {
             file.append(

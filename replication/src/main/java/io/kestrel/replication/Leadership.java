@@ -4,7 +4,6 @@ import org.agrona.DirectBuffer;
 
 /** What a leader's callers may do with its log. */
 public interface Leadership extends ReplicaView {
-
     /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
     long propose(DirectBuffer command);
 

@@ -134,7 +134,6 @@ final class Snapshots {
     }
 
     private void copy(Image image, SnapshotFile.Framer framer, Partial partial, Runnable done) {
-
         nextChunk = partial.ifCurrent(() -> {
             ByteBuffer room = framer.begin();
 

@@ -10,7 +10,6 @@ import org.agrona.DirectBuffer;
 
 /** The log and the ballot, and how much of them is on disk. Nothing is promised to a peer before it is. */
 final class Store {
-
     final Log log;
     final Durations syncTimes = new Durations();
 

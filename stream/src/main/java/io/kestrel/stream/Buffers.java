@@ -100,7 +100,6 @@ public final class Buffers {
 
     /** Moves every buffer to where a snapshot has it. */
     void restore(Positions positions) {
-
         for (MessageBuffer buffer : all()) {
             Positions.Output output = positions.output(buffer.name());
             rewinds += output.last().id() < buffer.lastId() ? 1 : 0;

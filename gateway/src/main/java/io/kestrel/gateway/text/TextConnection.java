@@ -160,7 +160,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         serveSoon();
     }
 
-    /** Asks, once for each message, about whatever it names that may be new here. Returns whether it has asked. */
+    /** Asks, once for all messages that have come, about whatever it names that may be new here. Returns whether it has asked. */
     protected boolean lookUp(M message) {
         String symbol = symbolOf(message);
         if (listedMessages > 0 || symbol.isEmpty() || !session().listings().mayBeStale(symbol)) {

@@ -52,7 +52,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private boolean unhurried;
 
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
-
         this.network = network;
         this.loop = loop;
         this.reader = new FrameReader(this, network.scratch().frame);

@@ -146,7 +146,6 @@ final class TcpNetwork implements Network {
     }
 
     private void accept(int fd, InetSocketAddress peer, Keys keys, int maxFrameBytes, Link.Listener listener) {
-
         while (!strangers.isEmpty() && host.ports().admissions().isCrowded()) {
             strangers.iterator().next().abort("a newer connection has taken its place");
         }
