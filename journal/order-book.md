@@ -160,7 +160,7 @@ the change in time **without** the trick. Copies of one variant differed by up t
 | Following a bucket's chain one step, and trusting what was found | +1% | 0 to +4%* | Sparse prices +10% | yes |
 | A table of small instruments' books | +6%* | | | yes |
 | Searching a branch without jumps | +4% | +3% | | yes |
-| Comparing two of a leaf's keys at a time | +1% | 0% | Burst +3%* | removed |
+| Comparing two of a leaf's keys at a time (removed in `76df6c9`, and put back) | +1 to +3%, three times | 0% | Burst +1.5% | yes, narrowly |
 | A key without a jump on the side | +1 to +2%, three times | | | yes, narrowly |
 | `ReadAhead` | | | A sweep +50%, `cancel_all` +40% | yes |
 | Fetching for `ClosedOrders` | 0%* | +2%* | A sweep +15%, `cancel_all` +10% | yes |
@@ -194,8 +194,8 @@ At `6574d4f`, in turn, one process each, in millions of requests a second.
 | Now, Java 17 | 4.66, 3.52, 3.96 | 4.26, 3.35, 3.92 |
 | Now, Java 25 | 4.19, 4.68, 3.95 | 3.53, 5.49, 5.37 |
 
-Taking turns in one process, which resolves more, the new code takes 4 to 7% longer than the old. With a node's flags and
-100,000 resting, they are level.
+Taking turns in one process, which resolves more, the new code takes 4 to 8% longer than the old. With a node's flags and
+100,000 resting, it is within 2%.
 
 The next table is the whole machine with a node's flags, and with its receipts and results checksummed and copied into real
 stream buffers. Cells are the median 50,000 requests of a run. Three million a second has slack only in the small books.

@@ -44,6 +44,7 @@ final class Leaves extends RecordSlab {
     private static final long EACH_RANK = 0x1111111111111L;
     private static final long SUMMED = 1L << 56;
     private static final int STAMP_SHIFT = 57;
+    private static final long INT_SIGNS = 0x8000000080000000L;
 
     private final Orders orders;
 
@@ -260,10 +261,12 @@ final class Leaves extends RecordSlab {
         return leaf << 4 | (int) slot;
     }
 
+    /** Two keys to a word. Subtracting one from this key with its sign set leaves the sign unless it is larger. */
     private static int countAtMost(long record, int lowKey) {
-        int count = 0;
-        for (int slot = 0; slot < SLOTS; slot++) {
-            count += Integer.toUnsignedLong(getInt(record, LOW_KEYS + slot)) <= lowKey ? 1 : 0;
+        long both = lowKey * 0x100000001L | INT_SIGNS;
+        int count = ((int) both - getInt(record, LOW_KEYS + SLOTS - 1)) >>> 31;
+        for (int word = 0; word < SLOTS / 2; word++) {
+            count += Long.bitCount((both - getLong(record, word)) & INT_SIGNS);
         }
         return count;
     }
