@@ -70,6 +70,8 @@ class FailoverTest {
             assertThat(scenario.world.runUntil(() -> hasSuccessor(scenario, leader), 40 * World.MILLIS))
                     .isTrue();
             scenario.healAndAudit();
+            // A killed process's sockets can outlast its restart here, and until they close no digest reaches the node.
+            scenario.waitSeconds(1);
         }
     }
 

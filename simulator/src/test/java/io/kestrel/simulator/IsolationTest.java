@@ -39,12 +39,12 @@ class IsolationTest {
         Replica bus = scenario.awaitLeader("bus-2");
         scenario.trade(50);
         scenario.peersOf(bus).forEach(follower -> follower.host().pause());
-        // Only one in some fifty makes a trade of oms-1 in matching-2.
-        scenario.exchange.traders().send(2_000);
 
-        scenario.exchange.await(
-                "a trade waits for its result",
-                () -> scenario.output(oms, "trades-1").stuck().contains("has yet to commit the results"));
+        scenario.exchange.await("a trade waits for its result", () -> {
+            // Few make a trade of oms-1 in matching-2.
+            scenario.exchange.traders().send(20);
+            return scenario.output(oms, "trades-1").stuck().contains("has yet to commit the results");
+        });
         scenario.healAndAudit();
     }
 

@@ -105,6 +105,11 @@ class SharesTest {
 
         assertThat(venueOf(floor).lastReportId()).isEqualTo(reports).isLessThan(25_000);
         greedy.leave();
+        // A follower that saw room first would take over, and a new leader may refuse requests anew.
+        Host leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+        leader.disk().setNearlyFull(false);
+        floor.world.runFor(World.SECONDS);
+        assertThat(bystander.answers).hasSize(1);
         hosts.forEach(host -> host.disk().setNearlyFull(false));
         floor.await("the bystander is served", () -> bystander.answers.size() == 2);
         assertThat(bystander.answers).containsExactly(Outcome.OVERLOADED, Outcome.ACCEPTED);
