@@ -78,8 +78,9 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <!-- A node refuses a data folder in memory, as /tmp often is. -->
-            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Djava.io.tmpdir=/var/tmp</argLine>
+            <!-- A node refuses a data folder in memory, as /tmp often is. Java 17's C2 can crash where it inlines
+                 the checked mode's checks: see journal/checked-state.md. -->
+            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Djava.io.tmpdir=/var/tmp -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,io.kestrel.state.Checks::pointerTo*</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
