@@ -30,6 +30,23 @@ scan, all of them meant, which now use `peek`. One of them asked to edit a freed
 At first a ticket could name 262,143 arrays, which come back only when collected. Long simulations ran out. Asking for a
 collection then took 200 s of one test, since every thread asked. A ticket now names two million, and arrays up to 4 GiB.
 
+### A crash in Java 17's compiler
+
+With the checks inlined, C2 of Java 17.0.15 sometimes stopped the JVM (`Unimplemented()` in `MachSpillCopyNode`) while it
+compiled `Matcher.withdraw` or a method of `Owners`. The cause inside C2 is not known. Runs of `SessionsTest`, on x86-64:
+
+| Variant | Crashes |
+| --- | --- |
+| As it was | 4 of 24 |
+| `BitSet.get` not inlined | 0 of 30, which wrongly suggested that the `BitSet` was the cause |
+| A `boolean[]` in its place | 34 of 60 |
+| That, with `UseAVX=2`, `-UseFPUForSpilling` or `ConditionalMoveLimit=0` | 5, 7 and 4 of 8 |
+| **`Checks.pointerToRead` and `pointerToWrite` not inlined** | 0 of 32, and 0 of 24 with the `boolean[]` |
+| The checked mode off, as in a node | 0 of 32 |
+
+So the tests and `simulate` run with that `CompileCommand`. The checked mode then costs 100 simulated seeds about a tenth more
+CPU: 133 s against 122 on the code before it, in one run each on a busy machine.
+
 ## The digest
 
 | Option | Outcome |
