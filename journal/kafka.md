@@ -132,7 +132,9 @@ Neither was kept. What did matter was the brokers' own warm-up, and it helped 0.
 
 With one broker, clustered bursts and two failovers, output once fell 18 s behind. Linux divides a busy machine's time by session. Every
 node starts its own, while the brokers and the load generator shared one. On 8 cores, the brokers' threads waited for a core twelve times as long as they ran, and
-the nodes' about twice. Local brokers now have a session each. 
+the nodes' about twice. Local brokers now have a session each. That is the likely cause, but the 18 s did not recur. In one run
+each at 80,000 orders a second, the median result came 270 ms after the median answer with a shared session, and with it otherwise. But the worst trade
+took 2.4 s and 7.4 s, so the change shows no gain on a machine that is full. 
 
 The profile also showed each reader compiling Kafka's consumer for over a minute. We had a fetch of our own already, so readers use that. At 30,000
 orders a second on those 8 cores, which were full in every run, for 15 s after 40 s, in turn:
@@ -176,6 +178,9 @@ A new process's first write, in ms from its election, on an 8-core virtual machi
 
 The last row is still far from a second. A fence is six replicated writes in a row, and there one took 150 to 310 ms. None can be made in
 advance, since the first already shuts the leader out. What is left to load after the election is about 70 classes.
+
+**Not solved: a ledger's start.** It loads the same client, and no election waits for it. After every process was killed, at a load average of about 60 on
+8 cores, a ledger took 11 s from its start to its first new trade. That has not been profiled.
 
 **A breach that was not one.** An audit saw a trade reach the ledger 6.58 s after an election, and we suspected the fence. The log shows that
 it took 0.77 s. `tail` had the new trades within a second, and a `status` that ended 3.7 s in shows every ledger's cursor past them. The audit was
