@@ -98,7 +98,7 @@ class Cluster:
         self.status()
         if "--tls" in options:
             self.authority = self.folder / "secrets" / "authority.pem"
-        ports = {"port": [self.nodes[name]["address"].rpartition(":")[2] for name in self.members("gateway")],
+        ports = {"port": [self._port(name) for name in self.members("gateway")],
                  **{key: re.findall(rf"^{key} = (\d+)", text, re.M) for key in ("websocket_port", "fix_port")}}
         self.gateways = {name: [(HOST, int(port)) for port in numbers] for name, numbers in ports.items()}
 
@@ -179,30 +179,48 @@ class Cluster:
             else:
                 self.data(name).mkdir()
 
-    @contextmanager
     def unreachable(self, name, spared):
-        """Drops the packets of all connections to a node, but for those that `spared` nodes have open.
+        """Drops the packets of all connections to a node, but for those that `spared` nodes have open."""
+        port = self._port(name)
+        kept = [f"{packets} accept" for packets in self._packets_of(spared, f"dport = :{port}")]
+        return self._filter([*kept, f"tcp dport {port} drop", f"tcp sport {port} drop"])
 
-        Only for the audit's own network namespace.
-        """
-        port = self.nodes[name]["address"].rpartition(":")[2]
-        sockets = subprocess.run(["ss", "-Htnp", f"dport = :{port}"], capture_output=True, text=True, check=True).stdout
-        pids = {str(self.nodes[node]["pid"]) for node in spared}
-        kept = [source for source, pid in re.findall(r":(\d+) +\S+ +users:.*?pid=(\d+)", sockets) if pid in pids]
-        rules = [*(f"tcp {end} {source} accept" for source in kept for end in ("sport", "dport")),
-                 f"tcp dport {port} drop", f"tcp sport {port} drop"]
-        subprocess.run(["nft", "table ip audit { chain cut { type filter hook input priority 0; "
-                               f"{'; '.join(rules)}; }}; }}"], check=True)
-        try:
+    @contextmanager
+    def silent(self, name):
+        """As when its host stalls. SIGSTOP alone closes a node's lifelines, and so tells its peers."""
+        port = self._port(name)
+        own = [f"{packets} drop" for packets in self._packets_of([name], f"sport != :{port}")]
+        with self._filter([*own, f"tcp dport {port} drop", f"tcp sport {port} drop"]):
+            self.freeze([name])
             yield
-        finally:
-            subprocess.run(["nft", "delete table ip audit"], check=True)
+        self.thaw([name])
 
     def remove_witnesses(self):
         witnesses = list(Path("/dev/shm").glob(f"kestrel-{self.id}@*"))
         for witness in witnesses:
             witness.unlink()
         return len(witnesses)
+
+    def _port(self, name):
+        return self.nodes[name]["address"].rpartition(":")[2]
+
+    def _packets_of(self, names, condition):
+        """For nft: both directions of these nodes' connections that meet a condition of `ss`."""
+        sockets = subprocess.run(["ss", "-Htnp", condition], capture_output=True, text=True, check=True).stdout
+        pids = {str(self.nodes[name]["pid"]) for name in names}
+        return [f"tcp sport {source} tcp dport {target}"
+                for near, far, pid in re.findall(r":(\d+) +\S+:(\d+) +users:.*?pid=(\d+)", sockets) if pid in pids
+                for source, target in ((near, far), (far, near))]
+
+    @contextmanager
+    def _filter(self, rules):
+        """Only for the audit's own network namespace."""
+        subprocess.run(["nft", "table ip audit { chain cut { type filter hook input priority 0; "
+                               f"{'; '.join(rules)}; }}; }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table ip audit"], check=True)
 
     def _signal(self, names, number, awaited=None):
         pids = [self.nodes[name]["pid"] for name in names]

@@ -38,6 +38,7 @@ class Faults:
             *(partial(self.cut_off_leader, group) for group in groups),
             partial(self.stop_leaders, groups),
             *(partial(self.hide_leader, group, peers) for group in groups for peers in (False, True) if cuts),
+            *(partial(self.silence_leader, group) for group in groups if cuts),
             self.disconnect,
             self.cancel_all_twice,
             self.flood,
@@ -99,10 +100,13 @@ class Faults:
         what = f"{group} from {'everyone' if from_peers else 'all but its followers'}"
         self._announce(f"drop the connections to the leader of {what}")
         with self.cluster.unreachable(self.leaders[group], () if from_peers else self._followers(group)):
-            start = time.time()
-            with suppress(Stuck):  # The cut's length then shows it.
-                self._await_trades(LONGEST_CUT_S)
-            self.record.cuts.append(Window(start, time.time(), what, (self.leaders[group],)))
+            self._time_cut(what, group)
+
+    def silence_leader(self, group):
+        """Nothing closes, so only timeouts can tell."""
+        self._announce(f"freeze the leader of {group}, and drop all of its packets")
+        with self.cluster.silent(self.leaders[group]):
+            self._time_cut(f"{group} silent", group)
 
     def cut_off_leader(self, group):
         self._announce(f"freeze every follower of {group}")
@@ -298,6 +302,12 @@ class Faults:
         self._watch_forgetful(start, group, [name for name in self.cluster.members(group) if name != late])
         self.cluster.start([late])
         self.record.restarts.append(Window(start, time.time(), "a power cut"))
+
+    def _time_cut(self, what, group):
+        start = time.time()
+        with suppress(Stuck):  # The cut's length then shows it.
+            self._await_trades(LONGEST_CUT_S)
+        self.record.cuts.append(Window(start, time.time(), what, (self.leaders[group],)))
 
     def _watch_forgetful(self, start, group, names):
         """Gives nodes that must wait the chance to lead or answer."""

@@ -410,6 +410,11 @@ def restore_drops_a_ledgers_row(record):
     return with_restore(record, after=after), restores.record_goes_on
 
 
+def admission_revives_a_key(record):
+    revoked = [*record.admission.revoked, ("admitted", "port", "logged on")]
+    return replace(record, admission=record.admission._replace(revoked=revoked)), restores.admission_revives_no_key
+
+
 ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_node_has_other_content, output_is_late,
        cut_off_leader_publishes, read_is_partial, rolled_back_node_is_elected, request_is_answered_twice,
        resend_gets_another_sequence, report_is_lost, trade_is_posted_twice, funds_stay_frozen,
@@ -425,7 +430,7 @@ ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_
        cut_stops_the_output, leader_replays_after_its_election, one_id_is_paid_in_each_group,
        cancel_all_passes_an_earlier_cancel, order_fills_after_cancel_all, trade_is_listed_before_its_deposit,
        day_closes_without_a_deposit, finished_day_changes, restore_comes_up_open, restore_revives_a_key,
-       restore_uses_an_id_again, restore_drops_a_ledgers_row)
+       restore_uses_an_id_again, restore_drops_a_ledgers_row, admission_revives_a_key)
 
 
 def missed(clean, breached):

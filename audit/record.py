@@ -114,6 +114,14 @@ class Restore(NamedTuple):
     verify: tuple
 
 
+class Admission(NamedTuple):
+    """What was seen after order management lost every member but one, which had missed a revocation."""
+    unasked: tuple  # Exit code and output of `force-admission` without --accept-data-loss.
+    revoked: list  # What the revoked keys were told.
+    balances: list
+    verify: tuple  # After more trades.
+
+
 class Clearing(NamedTuple):
     """Resting orders, something that should or should not cancel them, and what was left."""
     what: str
@@ -230,6 +238,7 @@ class Record:
     forgetful: list = field(default_factory=list)  # `nodes` could not prove their disks, and lacked a majority.
     restarts: list = field(default_factory=list)  # No process ran at the start, and all had been started at the end.
     restore: Restore | None = None
+    admission: Admission | None = None
     verify: tuple = ()  # Exit code and output.
 
     def deposits(self, transfers=None):

@@ -1,16 +1,20 @@
-"""Takes a backup, goes on trading, paying and revoking, and then restores the backup as docs/backup.md says."""
+"""Takes a backup, goes on trading, paying and revoking, and then restores the backup as docs/backup.md says.
+
+Then it forces the admission of a member that missed a revocation.
+"""
 
 from contextlib import closing
 
 import readers
 from cluster import wait_for
 from layout import founding
-from record import Restore, Transfer
+from record import Admission, Restore, Transfer
 from venue import PROBED
 from visitor import Visitor
 
 PAYOUT = Transfer("payout", 4, 0, -10**12, True)
 TRADERS = 1, 2  # With two groups, one of each.
+LEAKED = 3
 
 
 class Restorer:
@@ -50,6 +54,40 @@ class Restorer:
             backed_up, before, lost, (unasked.returncode, unasked.stdout + unasked.stderr), restored, outcomes, revoked,
             fresh, readers.kafka(cluster, self.kafka, self.streams), readers.ledgers(cluster, self.record.layout),
             readers.balances(cluster), statements, readers.verify(cluster))
+        self._force_admission([payees_key, *self.probes.revoked_keys])
+
+    def _force_admission(self, revoked_before):
+        cluster, key = self.cluster, self._key(LEAKED)
+        self._drain()  # This also learns the new pids.
+        survivor, *lost = cluster.members(f"oms-{self.record.layout.group_of(LEAKED)}")
+        self._await_caught_up(survivor)
+        cluster.kill([survivor])
+        cluster.run("revoke", "trade", LEAKED)
+        self._drain()
+        # A gateway that went on running would remember the key by itself.
+        cluster.kill([*lost, *cluster.members("gateway")])
+        for name in lost:
+            cluster.replace_disk(name)
+        cluster.start([survivor, *lost])
+        wait_for("the group to start", lambda: all(
+            node["role"] not in ("down", "unreachable")
+            for node in cluster.status()["nodes"] if node["name"] in (survivor, *lost)))
+        unasked = cluster.attempt("force-admission", survivor)
+        cluster.run("force-admission", survivor, "--accept-data-loss")
+        cluster.run("up")
+        revoked = self.probes.try_keys("admitted", [key, *revoked_before])
+        balances = readers.balances(cluster)
+        self._trade()
+        self.record.admission = Admission(
+            (unasked.returncode, unasked.stdout + unasked.stderr), revoked, balances, readers.verify(cluster))
+
+    def _await_caught_up(self, name):
+        def nodes():
+            return {node["name"]: node for node in self.cluster.status()["nodes"]}
+
+        members = self.cluster.members(self.cluster.nodes[name]["group"])
+        committed = max(node["commit_index"] for node in nodes().values() if node["name"] in members)
+        wait_for(f"{name} to catch up", lambda: nodes()[name]["commit_index"] >= committed)
 
     def _trade(self):
         """Each account takes on each instrument, so that every stream gets messages."""

@@ -1,4 +1,4 @@
-"""Checks of a restore that loses data. Each takes the `Checks` of a record."""
+"""Checks of a restore and a forced admission that lose data. Each takes the `Checks` of a record."""
 
 from checks import require, require_same
 from layout import founding
@@ -53,4 +53,17 @@ def record_goes_on(checks):
     return f"{len(restore.statements):,} lines add up, a repeated withdrawal is paid once, and verify agrees"
 
 
-ALL = (comes_up_safe, ids_are_new, record_goes_on)
+def admission_revives_no_key(checks):
+    """7  A forced admission must be asked for, names what it loses, and revives no key"""
+    admission = checks.record.admission
+    code, output = admission.unasked
+    require(code == 2 and "WILL BE LOST" in output and "revoke" in output,
+            "the admission did not name its losses", code, output)
+    require({told for _, _, told in admission.revoked} == {"revoked_key"}, "a revoked key was not told so",
+            *(attempt for attempt in admission.revoked if attempt[2] != "revoked_key"))
+    require_same("the balances", admission.balances, checks.record.restore.closing)
+    require(admission.verify[0] == 0, "verify failed", *admission.verify[1].splitlines())
+    return f"revoked keys were refused {len(admission.revoked)} times, no balance changed, and verify agrees"
+
+
+ALL = (comes_up_safe, ids_are_new, record_goes_on, admission_revives_no_key)
