@@ -69,7 +69,7 @@ final class GroupClock {
         if (nowMs - time.askedMs() <= TOLERANCE_MS || !readings.containsKey(from)) {
             long leastMs = time.epochMillis() - nowMs;
             long mostMs = time.epochMillis() - time.askedMs();
-            readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, ownOffsetMs(nowMs))), nowMs));
+            readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, ownOffsetMs())), nowMs));
             agree(nowMs);
         }
     }
@@ -81,7 +81,10 @@ final class GroupClock {
 
     /** The time of the leader's next entry. It is never zero, which stands for no time. */
     long stamp() {
-        long timeMs = Math.max(1, nowMs() + offsetMs);
+        long agreedMs = nowMs() + offsetMs;
+        long ownMs = platform.epochMillis();
+        // Offsets are whole milliseconds, so an agreed time could otherwise be ahead of every clock.
+        long timeMs = Math.max(1, Math.abs(agreedMs - ownMs) <= 1 ? ownMs : agreedMs);
         if (timeMs > stampedMs || timeMs < stampedMs - TOLERANCE_MS) {
             stampedMs = timeMs;
         }
@@ -104,7 +107,7 @@ final class GroupClock {
     private void agree(long nowMs) {
         noticeEntries(nowMs);
         readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
-        readings.put(settings.name(), new Reading(ownOffsetMs(nowMs), nowMs));
+        readings.put(settings.name(), new Reading(ownOffsetMs(), nowMs));
         List<Long> offsetsMs = sortedOffsetsMs();
         long logOffsetMs = applier.lastTimeMs() - seenMs;
         if (offsetsMs.size() < history.membership.majority()) {
@@ -133,8 +136,8 @@ final class GroupClock {
         }
     }
 
-    private long ownOffsetMs(long nowMs) {
-        return platform.epochMillis() - nowMs;
+    private long ownOffsetMs() {
+        return platform.epochMillis() - nowMs();
     }
 
     private long nowMs() {
