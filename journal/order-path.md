@@ -151,24 +151,37 @@ Cells are a trade's p50 / p90 in ms over 40,000 connections. The p99 of a sixth 
 - A spare that is fed every 5 ms delays the reports that it serves. Held receipts gain nothing on top of the gap.
 - An entry every 0.4 ms, not 1, gets an order in 0.3 ms sooner and its trade out 0.8 ms later.
 
-## Against 0.2.0
+## Against earlier builds
 
 Three alternating runs of 60 s at af4f2ed gave a trade's median as 8.4, 9.0 and 9.1 ms against 20.9, 9.9 and 9.9, and its p99 as 20.7, 19.9
 and 21.7 against 54.9, 22.7 and 19.5. The new code had more withheld from it than the two good runs of the old, so it is steadier on a
 bad host, but on a good one its p99 is no better. That is 2.8 times the five-commit floor, against a target of 0.75. Half of the slowest trades' wait
 is in the commits, at 3 ms each, and a quarter in applying, at 2. Snapshots run for much of such a minute, and are the next suspect for both.
 
+Then came the changes above, [the scheduler](scheduling.md), [background writes](background-writes.md), [the look-ahead during a commit](applying-orders.md),
+[shared writes](gateway-writes.md) and a warm-up. Alternating runs, as a trade's p50 / p99 in ms, with the seconds withheld:
+
+| Runs of | f5af58e | After | The floor's p99 |
+| --- | --- | --- | --- |
+| 40 s, with 6c139f6 | 29.6 / 116 (246), 32.1 / 163 (268), 11.7 / 28.9 (43) | 7.5 / 15.8 (26), 13.3 / 41.5 (72), 7.4 / 17.1 (14) | 8.0 to 9.0 |
+| 60 s, with f0714d9 | 9.8 / 23.4 (35), 9.2 / 24.4 (46), 7.2 / 16.2 (4) | 6.3 / 12.9 (5), 6.6 / 14.4 (6), 8.4 / 21.8 (36) | 7.6 to 8.6 |
+
+Much of the difference is the host's. At like amounts withheld, the median is down by about an eighth, and the p99 by 7 to 20%.
+
 ## What is left
 
-The middle tenth of trades, on the quiet host with 40,000 connections:
+The middle tenth of trades, in the two quiet runs:
 
-| Stage | ms | Bare |
+| Stage | ms | Least |
 | --- | --- | --- |
-| The generator, and through a gateway to an entry | 1.2 | |
-| Four commits | 4.5 | 3.4 |
-| Four applies | 1.3 | |
-| Three hops between groups, and through the bus | 0.6 | |
+| The generator, and through a gateway to an entry | 1.6 | 0.3; the rest is the gap between entries, which buys quicker syncs |
+| Four commits | 3.6 | 3.4 when syncs run back to back; about 1.6 on an idle disk |
+| Four applies | 0.6 | |
+| Three hops between groups, and through the bus | 0.4 | |
 | To the reader | 0.3 | |
 
-Not built: an acknowledgement from the thread that syncs, which the bare path values at a sixth at most; and a second thread for a gateway's sends, whose backlog still makes the answers' p99. The look-ahead during a commit
-has [its own page](applying-orders.md).
+So the median is within 2 ms of what this disk allows, and the p99 is twice the median. The slowest 1% spend 4 ms in a gateway, 7 to 12 in commits
+and 2 to 4 in applies, in scattered stalls of threads that are queued or of cores that the host has taken. The floor has few such stalls because it keeps few cores busy. We keep
+23 busy, 16 of them with the traders' sockets, which the floor does not have.
+
+With free syncs the median is still 4.3 ms against the floor's 0.9, as in 0.2.0. The gap between entries only costs there, and does not yet depend on the disk.
