@@ -1,7 +1,6 @@
 package io.kestrel.cli;
 
 import io.kestrel.node.Node;
-import io.kestrel.operations.Host;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.real.EventLoop;
 
@@ -25,7 +24,7 @@ final class Lingering implements DutyCycle {
 
     /** Does nothing on a host that has no core to spare. */
     static void start(NodeStart start, Node node) {
-        if (Host.local().cores() >= Math.max(4, 2 * start.config().nodesBeside(start.node()))) {
+        if (start.hasSpareCores()) {
             start.loop().execute(() -> start.loop().add(new Lingering(start.loop(), node)));
         }
     }

@@ -5,6 +5,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Jvm;
 import io.kestrel.operations.recovery.GenerationRecord;
 import io.kestrel.platform.Collector;
+import io.kestrel.platform.real.Urgency;
 import io.kestrel.protocol.Streams;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,6 +42,9 @@ final class NodeCommand extends ClusterCommand {
                         .markStarted(cluster.config().generation());
             }
             NodeStart start = NodeStart.of(cluster, node);
+            if (start.hasSpareCores()) {
+                Urgency.enable();
+            }
             switch (node.group()) {
                 case NodeConfig.GATEWAY -> GatewayProcess.run(start);
                 case NodeConfig.LEDGER -> LedgerProcess.run(start);

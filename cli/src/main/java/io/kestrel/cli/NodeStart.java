@@ -8,6 +8,7 @@ import io.kestrel.monitoring.Probes;
 import io.kestrel.monitoring.WebServer;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.FileWatch;
+import io.kestrel.operations.Host;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -43,6 +44,10 @@ record NodeStart(
                 new FileWatch(cluster, loop::log),
                 probes,
                 new Warming(cluster, node, loop::log));
+    }
+
+    boolean hasSpareCores() {
+        return Host.local().cores() >= Math.max(4, 2 * config().nodesBeside(node));
     }
 
     ClusterConfig config() {

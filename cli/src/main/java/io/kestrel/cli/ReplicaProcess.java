@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.platform.real.Urgency;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.kafka.KafkaEndpoints;
 import io.kestrel.monitoring.Endpoints;

@@ -22,7 +22,9 @@ final class Batches {
     /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
     private static final long GROW_NS = 1_000_000;
 
-    private record Part(Session gateway, int bytes) {}
+    private static final java.util.function.LongSupplier GROW = io.kestrel.platform.Knobs.of("grow", 1000);
+private static final java.util.function.LongSupplier GAP = io.kestrel.platform.Knobs.of("gap", 0);
+private record Part(Session gateway, int bytes) {}
 
     private final ReplicaView replica;
     private final Proposer proposer;
@@ -69,7 +71,7 @@ final class Batches {
                 waiting.addLast(gateway);
             }
         }
-        if (!parts.isEmpty() && (!proposer.isCommitting() || nowNs - proposedNs >= GROW_NS)) {
+        if (!parts.isEmpty() && ((!proposer.isCommitting() && nowNs - proposedNs >= 1000 * GAP.getAsLong()) || nowNs - proposedNs >= 1000 * GROW.getAsLong())) {
             proposedNs = nowNs;
             propose();
         }

@@ -121,7 +121,7 @@ public final class Node {
         metrics = new NodeMetrics(replica, host, buffers, proposer, routes, pressures);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).address(), Link.MAX_FRAME_BYTES, port);
-        platform.add(this::run);
+        platform.add(this::run); if (platform.getClass().getSimpleName().equals("EventLoop")) io.kestrel.platform.Trace.name(name);
     }
 
     /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */

@@ -113,7 +113,9 @@ final class Requests {
         }
     }
 
-    void onAppend(Session session, NodeMessage.Append append) {
+    private static final java.util.function.LongSupplier HR = io.kestrel.platform.Knobs.of("hr", 0);
+private static final java.util.function.LongSupplier HB = io.kestrel.platform.Knobs.of("hb", 0);
+void onAppend(Session session, NodeMessage.Append append) {
         String stream = append.stream();
         long attempt = append.attempt();
         Block block = append.block();
@@ -130,7 +132,8 @@ final class Requests {
             Optional<Relay> relay = relayOf(session, stream);
 
             // Receipts are timed by the last sequence that they confirm.
-            long timedId = stream.startsWith("receipts-") && session.scope() == Scope.NODE
+            io.kestrel.platform.Knobs.holdNs = 1000 * (stream.startsWith("receipts") ? HR.getAsLong() : stream.startsWith("results") ? HB.getAsLong() : 0);
+long timedId = stream.startsWith("receipts-") && session.scope() == Scope.NODE
                     ? Receipt.lastSequenceIn(block)
                     : block.last().id();
             propose(session, new LogCommand.Append(stream, append.epoch(), block), bytes, applied -> {

@@ -41,7 +41,9 @@ public interface Link {
      */
     default void tieToProcess() {}
 
-    /** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
+    default void sendFromAnyThread(byte[] frame) {}
+
+/** Closes after trying to send what is queued. No more frames arrive, and {@code onClose} follows later. */
     void close();
 
     /**

@@ -21,6 +21,11 @@ public interface Platform {
     /** A new lane for blocking work, independent of the others. */
     Worker worker(String name);
 
+    /** The same, for brief jobs that orders wait for. */
+    default Worker urgentWorker(String name) {
+        return worker(name);
+    }
+
     /** A new thread that shares the loop's computing. */
     ComputeWorker computeWorker(String name);
 

@@ -163,8 +163,7 @@ final class Applier {
             worker.run(stretch, () -> {});
             return false;
         }
-        stretch.run();
-        deliver();
+        io.kestrel.platform.Trace.at(11, entries.capacity()); stretch.run(); deliver();io.kestrel.platform.Trace.at(12, appliedIndex);
         return hasWork();
     }
 

@@ -85,10 +85,10 @@ final class Follower implements Role {
     }
 
     @Override
-    public void forward(long nowNs) {
+    public void forward(long nowNs) { ackedIndex = Math.max(ackedIndex, store.ackedByWorker);
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
         if (link != null && (ackDue || syncedIndex > ackedIndex)) {
-            ackedIndex = syncedIndex;
+            ackedIndex = syncedIndex;io.kestrel.platform.Trace.at(8, syncedIndex);
             peers.reply(
                     link,
                     new PeerMessage.Ack(
@@ -101,8 +101,7 @@ final class Follower implements Role {
     }
 
     @Override
-    public void poll(long nowNs) {
-        forward(nowNs);
+    public void poll(long nowNs) { forward(nowNs);
         if (link != null && nowNs - nextAskNs >= 0) {
             nextAskNs = nowNs + 2 * settings.heartbeatNs();
             peers.tell(leader, new PeerMessage.StillLeading(store.term(), false));
@@ -167,7 +166,7 @@ final class Follower implements Role {
             return;
         }
         installer.abandon();
-        verifiedIndex = Math.max(verifiedIndex, take(append));
+        verifiedIndex = Math.max(verifiedIndex, take(append));io.kestrel.platform.Trace.at(3, verifiedIndex);
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);
         history.commit(commitIndex);
         if (append.admit() == history.incarnation
@@ -227,7 +226,9 @@ final class Follower implements Role {
         nextAskNs = heardNs + 3 * settings.heartbeatNs();
     }
 
-    private void trustLeader() {
+    Runnable ackFor(long index) { Link to = link; if (to == null || verifiedIndex < index || !store.isAdmitted()) return null;
+byte[] frame = io.kestrel.protocol.Writer.copyOf(PeerMessage.CODEC.encode(new PeerMessage.Ack(store.term(), round, index, installer.restoredIndex(), history.standing()))).byteArray(); return () -> to.sendFromAnyThread(frame); }
+private void trustLeader() { store.acks = this::ackFor;
         deferred = false;
         heardNs = platform.nanoTime();
         campaignNs = heardNs + settings.electionTimeoutNs() + turnNs();

@@ -119,10 +119,10 @@ final class Leader implements Role {
         return sending;
     }
 
-    long propose(DirectBuffer command) {
+    long holdUntil; boolean isHeld() { if (holdUntil != 0 && System.nanoTime() >= holdUntil) holdUntil = 0; return holdUntil != 0; }
+long propose(DirectBuffer command) { long h = io.kestrel.platform.Knobs.holdNs; io.kestrel.platform.Knobs.holdNs = 0; if (h == 0) holdUntil = 0; else if (holdUntil == 0 && log.isFlushed()) holdUntil = System.nanoTime() + h;
         commandIndex = append(Entry.COMMAND, command);
-        return commandIndex;
-    }
+        io.kestrel.platform.Trace.at(1, commandIndex); return commandIndex; }
 
     void confirm(Runnable action) {
         confirmations.addLast(new Confirmation(round + 1, history.commitIndex(), action));
@@ -163,7 +163,7 @@ final class Leader implements Role {
 
     @Override
     public void forward(long nowNs) {
-        sending = false;
+        sending = isHeld(); if (sending) { Thread.yield(); return; }
         for (int i = 0; i < followers.size(); i++) {
             sending |= followers.get(i).sendEntries(round, nowNs);
         }
@@ -200,7 +200,7 @@ final class Leader implements Role {
         if (follower == null) {
             return;
         }
-        follower.onAck(ack, platform.nanoTime());
+        io.kestrel.platform.Trace.at(9, ack.syncedIndex()); follower.onAck(ack, platform.nanoTime());
         if (!ack.follower().admitted() && follower.admitIndex == 0) {
             follower.admitIndex = follower.counts() ? firstIndex : appendCheck();
         }
@@ -288,11 +288,11 @@ final class Leader implements Role {
                 best = Math.max(best, syncedByMajority(follower.syncedIndex, own));
             }
         }
-        if (best > before && best >= firstIndex) {
+        if (best > before && best >= firstIndex) {io.kestrel.platform.Trace.at(10, best);
             history.commit(best);
             for (int i = 0; i < followers.size(); i++) {
                 Progress follower = followers.get(i);
-                follower.spare = follower.syncedIndex < best;
+                follower.onCommit(follower.syncedIndex < best);
             }
             if (before < firstIndex) {
                 // The followers' digests are all that this node now waits for.

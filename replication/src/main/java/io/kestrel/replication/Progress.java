@@ -10,9 +10,11 @@ final class Progress {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int UNSYNCED_BYTES = 16 << 20;
     /** Under load a spare follower gets entries this often, which also bounds the cost of another's stall. */
-    private static final long SPARE_EVERY_NS = 2_000_000;
+    private static final java.util.function.LongSupplier SP = io.kestrel.platform.Knobs.of("sp", 2000);
+private static final java.util.function.LongSupplier STICK = io.kestrel.platform.Knobs.of("stick", 0);
+
     /** This many sends in a row are not yet load. */
-    private static final int SPARE_BURST = 8;
+    private static final int SPARE_BURST = 8; int losses; void onCommit(boolean lost) { losses = lost ? Math.min(losses + 1, 8) : Math.max(0, losses - 2); spare = STICK.getAsLong() == 0 ? lost : spare ? losses > 2 : losses >= 6; }
 
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
@@ -122,7 +124,7 @@ final class Progress {
         }
         Log.Slice slice = log.sliceAfter(sentIndex, log.lastIndex(), BATCH_BYTES);
         send(leaderRound, slice.salt(), slice.entries());
-        sentIndex = slice.lastIndex();
+        sentIndex = slice.lastIndex();io.kestrel.platform.Trace.at(2, sentIndex);
         takeTurn(nowNs);
         return sentIndex < log.lastIndex();
     }
@@ -151,8 +153,7 @@ final class Progress {
     }
 
     private void takeTurn(long nowNs) {
-        spareTurnNs =
-                nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * SPARE_EVERY_NS)) + SPARE_EVERY_NS;
+        long SPARE_EVERY_NS = 1000 * SP.getAsLong(); spareTurnNs = nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * SPARE_EVERY_NS)) + SPARE_EVERY_NS;
     }
 
     private boolean needsSnapshot() {

@@ -108,8 +108,7 @@ public final class Replica implements Leadership {
     /** The second: sets the disk and the peers to work on what is new, and delivers what has been applied meanwhile. */
     public void forward(long nowNs) {
         if (!stopping) {
-            store.flush();
-            roles.current().forward(nowNs);
+            if (!(roles.current() instanceof Leader l && l.isHeld())) store.flush(); roles.current().forward(nowNs);
             platform.network().flush();
             applier.collect();
         }
@@ -126,7 +125,7 @@ public final class Replica implements Leadership {
             }
             snapshots.poll();
         }
-        boolean more = !installer.isBusy() && applier.run();
+        io.kestrel.platform.Knobs.leading = roles.current() instanceof Leader; boolean more = !installer.isBusy() && applier.run();
         roles.onApplied(nowNs);
         return more;
     }
@@ -139,8 +138,7 @@ public final class Replica implements Leadership {
 
         boolean led = isLeading();
         roles.poll(nowNs);
-        store.flush();
-        return led != isLeading() || (roles.current() instanceof Leader leader && leader.isSending());
+        if (!(roles.current() instanceof Leader l && l.isHeld())) store.flush(); return led != isLeading() || (roles.current() instanceof Leader leader && leader.isSending());
     }
 
     /** Whether the machine holds just what has been delivered, and can be read without waiting. */

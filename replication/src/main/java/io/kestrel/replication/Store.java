@@ -48,7 +48,7 @@ final class Store {
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;
         this.disk = disk;
-        this.worker = platform.worker("log");
+        this.worker = platform.urgentWorker("log");
         this.witness = witness;
         this.slots = slots;
         this.log = log;
@@ -136,10 +136,20 @@ final class Store {
         log.compactThrough(Math.min(index, syncedIndex), syncedSerial, keptBytes);
     }
 
-    /** Starts a sync of whatever has arrived, unless one is under way. */
+    private static final java.util.function.LongSupplier ACK = io.kestrel.platform.Knobs.of("ack", 0);
+private static final java.util.function.LongSupplier EAGER = io.kestrel.platform.Knobs.of("eager", 0);
+java.util.function.LongFunction<Runnable> acks = i -> null; long ackedByWorker; int inFlight;
+record Batch(Ballot ballot, List<Piece> pieces, Runnable ack) {}
+final java.util.Queue<Batch> queued = new java.util.concurrent.ConcurrentLinkedQueue<>();
+private void drain() throws IOException { List<Piece> all = new ArrayList<>(); Ballot b = null; Runnable ack = null;
+ for (Batch x; (x = queued.poll()) != null;) { b = x.ballot != null ? x.ballot : b; ack = x.ack != null ? x.ack : ack;
+  for (Piece p : x.pieces) { Piece l = all.isEmpty() ? null : all.get(all.size() - 1);
+   if (l != null && !p.first) all.set(all.size() - 1, new Piece(l.file, l.first, ByteBuffer.allocate(l.bytes.remaining() + p.bytes.remaining()).put(l.bytes).put(p.bytes).flip())); else all.add(p); } }
+ write(b, all); if (ack != null) ack.run(); }
+/** Starts a sync of whatever has arrived, unless one is under way. */
     void flush() {
         slots.poll(platform.nanoTime());
-        if (syncing || (log.isFlushed() && ballot.equals(syncedBallot) && waiting.isEmpty())) {
+        if ((syncing && (EAGER.getAsLong() == 0 || log.isFlushed() || !ballot.equals(syncedBallot) || !waiting.isEmpty())) || (log.isFlushed() && ballot.equals(syncedBallot) && waiting.isEmpty())) {
             return;
         }
         List<Piece> pieces = new ArrayList<>(1);
@@ -162,15 +172,17 @@ final class Store {
         syncing = true;
         syncingIndex = log.lastIndex();
         syncStartNs = platform.nanoTime();
-        flushedSerial = next.serial();
-        worker.run(() -> write(newBallot ? next : null, pieces), () -> {
-            syncing = false;
+        flushedSerial = next.serial(); long ti = syncingIndex;io.kestrel.platform.Trace.at(4, ti);
+        Runnable ack = ACK.getAsLong() == 1 && !io.kestrel.platform.Knobs.leading ? acks.apply(ti) : null; if (ack != null) ackedByWorker = ti; inFlight++;
+queued.add(new Batch(newBallot ? next : null, pieces, ack));
+worker.run(() -> {io.kestrel.platform.Trace.at(5, ti); drain();io.kestrel.platform.Trace.at(6, ti);}, () -> {
+            syncing = --inFlight > 0;
             long tookNs = platform.nanoTime() - syncStartNs;
             syncTimes.record(tookNs);
             lastSyncNs = tookNs;
             usualSyncNs += (Math.min(tookNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
-            syncedBallot = next;
-            syncedIndex = syncingIndex;
+            syncedBallot = next;io.kestrel.platform.Trace.at(7, ti);
+            syncedIndex = Math.min(ti, syncingIndex);
             syncedSerial = nextSerial;
             testify();
             actions.forEach(Runnable::run);

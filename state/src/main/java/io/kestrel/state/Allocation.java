@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.platform.real.Urgency;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;

@@ -4,6 +4,7 @@ import io.kestrel.lab.check.CheckedRecord;
 import io.kestrel.lab.load.Samples;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
+import io.kestrel.platform.Knobs;
 import io.kestrel.protocol.EntryTimes;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
@@ -44,6 +45,7 @@ public final class Stages {
     private static final List<String> TO_ANSWER =
             List.of("receipt to oms", "oms: commit", "oms: apply", "back through a gateway", "generator: late to read");
 
+    private int variant;
     private final long startUs;
     private final EntryTimes submitted;
     private final EntryTimes matched;
@@ -76,6 +78,14 @@ public final class Stages {
 
     /** For the requests that were due in this span, and that today's leaders still have times for. */
     List<String> table(CheckedRecord record, Samples samples, long fromUs, long untilUs) {
+        List<String> lines = new ArrayList<>();
+        for (variant = 0; variant < Knobs.VARIANTS.size(); variant++) {
+            lines.addAll(tableOfVariant(record, samples, fromUs, untilUs));
+        }
+        return lines;
+    }
+
+    private List<String> tableOfVariant(CheckedRecord record, Samples samples, long fromUs, long untilUs) {
         List<long[]> trades = new ArrayList<>();
         record.forEachTrade((request, resultId, tradeId, seenUs) -> {
             Path path = toMatching(request, samples, fromUs, untilUs);
@@ -94,13 +104,15 @@ public final class Stages {
                 path.at(Math.max(path.last(), readUs - lateUs)).at(readUs).addTo(answers);
             }
         });
-        List<String> lines = new ArrayList<>(describe("trade", TO_TRADE, trades));
+        if (System.getenv("KTRACE") != null) try (var w = new java.io.PrintWriter(System.getenv("KTRACE") + "/trades" + variant)) { for (long[] t : trades) { for (long x : t) w.print((x + startUs) + " "); w.println(); } } catch (java.io.IOException e) {}
+List<String> lines = new ArrayList<>(describe("trade", TO_TRADE, trades));
         lines.addAll(describe("answer", TO_ANSWER, answers));
         return lines;
     }
 
     private @Nullable Path toMatching(CheckedRecord.Accepted request, Samples samples, long fromUs, long untilUs) {
         if (request.dueUs() < fromUs
+                || !Knobs.isIn(variant, (startUs + request.dueUs()) * 1000)
                 || request.dueUs() >= untilUs
                 || !Samples.has(request.account(), request.number())) {
             return null;
@@ -112,7 +124,7 @@ public final class Stages {
                 .passes(matched, request.sequence());
     }
 
-    private static List<String> describe(String what, List<String> lastStages, List<long[]> paths) {
+    private List<String> describe(String what, List<String> lastStages, List<long[]> paths) {
         if (paths.size() < 100) {
             return List.of();
         }
@@ -130,6 +142,18 @@ public final class Stages {
             String name = i < names.size() ? names.get(i) : "in all";
             lines.add(String.format(
                     Locale.ROOT, "  %-30s%12.2f%12.2f", name, meanMs(middle, from, to), meanMs(slowest, from, to)));
+        }
+        if (Knobs.VARIANTS.size() > 1) {
+            StringBuilder line = new StringBuilder("knobs [" + Knobs.VARIANTS.get(variant) + "] " + what);
+            for (int percent : new int[] {50, 90, 99}) {
+                int at = paths.size() * percent / 100;
+                line.append(String.format(Locale.ROOT, " %.2f", meanMs(paths.subList(at, at + 1), 0, names.size())));
+            }
+            line.append(" |");
+            for (int i = 0; i < names.size(); i++) {
+                line.append(String.format(Locale.ROOT, " %.2f", meanMs(middle, i, i + 1)));
+            }
+            lines.add(line.toString());
         }
         return lines;
     }

@@ -12,7 +12,9 @@ final class ComputeLane implements ComputeWorker {
     /** Two wake-ups, and the state's move to another core's cache, cost a third of this. See journal/order-path.md. */
     private static final long HAND_OFF_NS = 1_000_000;
 
-    private final EventLoop loop;
+    private static final java.util.function.LongSupplier FH = io.kestrel.platform.Knobs.of("fh", 1000);
+private static final java.util.function.LongSupplier LH = io.kestrel.platform.Knobs.of("lh", 1000);
+private final EventLoop loop;
     private final Thread thread;
     private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
     private long started;
@@ -58,7 +60,7 @@ final class ComputeLane implements ComputeWorker {
 
     @Override
     public long handOffNs() {
-        return HAND_OFF_NS;
+        return io.kestrel.platform.Knobs.leading ? 1000 * LH.getAsLong() : 1000 * FH.getAsLong();
     }
 
     /** Lets the thread end, once its loop has. */

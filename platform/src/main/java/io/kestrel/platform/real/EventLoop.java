@@ -221,7 +221,16 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @Override
     public Worker worker(String name) {
-        Lane lane = new Lane(thread.getName() + "-" + name, this);
+        return lane(name, Urgency.BACKGROUND);
+    }
+
+    @Override
+    public Worker urgentWorker(String name) {
+        return lane(name, Urgency.LOG);
+    }
+
+    private Lane lane(String name, Urgency urgency) {
+        Lane lane = new Lane(thread.getName() + "-" + name, this, urgency);
         lanes.add(lane);
         return lane;
     }

@@ -15,10 +15,15 @@ final class Lane implements Worker {
     private final ExecutorService thread;
     private boolean failed;
 
-    Lane(String name, EventLoop loop) {
+    Lane(String name, EventLoop loop, Urgency urgency) {
         this.loop = loop;
         thread = Executors.newSingleThreadExecutor(jobs -> {
-            Thread created = new Thread(jobs, name);
+            Thread created = new Thread(
+                    () -> {
+                        urgency.assume();
+                        jobs.run();
+                    },
+                    name);
             created.setDaemon(true);
             return created;
         });

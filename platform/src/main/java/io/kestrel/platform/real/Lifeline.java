@@ -1,7 +1,5 @@
 package io.kestrel.platform.real;
 
-import com.sun.jna.Native;
-import com.sun.jna.Pointer;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a socket close at the instant at which this process is killed or stopped.
@@ -28,18 +25,6 @@ final class Lifeline {
     private final TcpSocket socket;
     /** The thread waits on this pipe too, so closing its writing end lets the socket go. */
     private final FileDescriptor[] pipe;
-
-    private static final class Libc {
-        static {
-            // Otherwise JNA starts a process to list the system's libraries.
-            System.setProperty("jna.platform.library.path", "");
-            Native.register("libc.so.6");
-        }
-
-        static native int dup2(int from, int to);
-
-        static native int ppoll(int[] watched, long count, @Nullable Pointer timeout, long[] blockedSignals);
-    }
 
     /** {@code onEnd} runs on the loop once the peer has closed, or once this process has woken from a stop. */
     Lifeline(EventLoop loop, TcpSocket socket, Runnable onEnd) throws IOException {

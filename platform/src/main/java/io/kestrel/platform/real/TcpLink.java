@@ -115,8 +115,10 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         requireNonNull(wire).queue.addFrame(frame, 0, frame.capacity());
     }
 
-    @Override
-    public long queuedBytes() {
+    private @Nullable ByteBuffer direct;
+@Override public void sendFromAnyThread(byte[] frame) { if (direct == null) direct = ByteBuffer.allocateDirect(256); direct.clear().putInt(frame.length).put(frame).flip();
+try { requireNonNull(wire).sendAddress(org.agrona.BufferUtil.address(direct), 0, direct.limit()); } catch (IOException e) {} }
+@Override public long queuedBytes() {
         return wire == null ? 0 : wire.queuedBytes();
     }
 

@@ -1,0 +1,24 @@
+package io.kestrel.platform.real;
+
+import com.sun.jna.Native;
+import com.sun.jna.Pointer;
+import org.jspecify.annotations.Nullable;
+
+/** The system calls that neither Java nor Netty offers. Only servers use them, so a client needs no JNA. */
+final class Libc {
+    static {
+        // Otherwise JNA starts a process to list the system's libraries.
+        System.setProperty("jna.platform.library.path", "");
+        Native.register("libc.so.6");
+    }
+
+    private Libc() {}
+
+    static native int dup2(int from, int to);
+
+    static native int ppoll(int[] watched, long count, @Nullable Pointer timeout, long[] blockedSignals);
+
+    static native int getpriority(int which, int who);
+
+    static native long syscall(long number, long first, long[] second, long third);
+}

@@ -1,0 +1,32 @@
+package io.kestrel.platform.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class UrgencyTest {
+    private record Scheduled(int nice, int policy) {}
+
+    @Test
+    void onlyBackgroundWorkGivesWay() throws Exception {
+        Scheduled usual = after(() -> {});
+
+        assertThat(after(Urgency.LOG::ask)).isEqualTo(usual);
+        assertThat(after(Urgency.BACKGROUND::ask)).isEqualTo(new Scheduled(Math.min(19, usual.nice + 10), 3));
+    }
+
+    private static Scheduled after(Runnable asking) throws Exception {
+        FutureTask<Scheduled> task = new FutureTask<>(() -> {
+            asking.run();
+            String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+            // From the third field on.
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            return new Scheduled(Integer.parseInt(fields[19 - 3]), Integer.parseInt(fields[41 - 3]));
+        });
+        new Thread(task).start();
+        return task.get();
+    }
+}
