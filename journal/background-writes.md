@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trade waits for four commits, and most of a commit is one write and one flush. Here each takes 50 us on an idle disk, and a whole sync
+A trade waits for four commits, and most of a commit is one write and one flush. Here each takes 40 to 50 us at best, and a whole sync
 about 420 us under load. A block trace at 300,000/s showed why: the disk served 20,000 requests a second, one at a time.
 
 | Writer | Requests a second | MB/s |

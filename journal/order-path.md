@@ -175,7 +175,7 @@ The middle tenth of trades, in the two quiet runs:
 | Stage | ms | Least |
 | --- | --- | --- |
 | The generator, and through a gateway to an entry | 1.6 | 0.3; the rest is the gap between entries, which buys quicker syncs |
-| Four commits | 3.6 | 3.4 when syncs run back to back; about 1.6 on an idle disk |
+| Four commits | 3.6 | 3.4 when syncs run back to back; perhaps 1.6 on an idle disk, by estimate |
 | Four applies | 0.6 | |
 | Three hops between groups, and through the bus | 0.4 | |
 | To the reader | 0.3 | |
