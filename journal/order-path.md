@@ -168,6 +168,10 @@ Then came the changes above, [the scheduler](scheduling.md), [background writes]
 
 Much of the difference is the host's. At like amounts withheld, the median is down by about an eighth, and the p99 by 7 to 20%.
 
+In turn with 0.1.0, for 60 s: 6.1 / 11.8 (7), 8.1 / 22.4 (58) and 6.5 / 12.9 (14), against its 11.7 / 38.8 (90), 16.0 / 36.3 (164) and 9.8 / 23.8 (43).
+
+Answers became quick enough to show an old fault: two audits found 3 of 1.5 million dated up to 0.12 ms after they arrived. The group's clock rounded up; ad24212 mends it.
+
 ## What is left
 
 The middle tenth of trades, in the two quiet runs:
