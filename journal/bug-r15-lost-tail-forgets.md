@@ -18,7 +18,7 @@ The first fix left five ways. A second model showed the third and the last on re
 
 | Left | Now |
 | --- | --- |
-| An admin key was served after 3 s | No wait runs out |
+| An admin key was served after 3 s, and any key by a member with no leader | Neither ends the wait |
 | The copy was made after the answer, and had only names | It comes first, and has cursors |
 | The doubt was in memory, so a restart after the readmission ended it | It is a file, `unchecked` (`DiskDoubt`) |
 | Streams of groups that were added since the bus started were not copied | The streams come from the bus's state, not from its file |
@@ -32,7 +32,11 @@ The first fix left five ways. A second model showed the third and the last on re
 | Always ask `oms-1` at a start | A mere restart of the bus would stop its readers while order management is away |
 | Let admin keys only read meanwhile | A revoked one would read every transfer |
 
-**Tests.** In `RecoveredReadersTest`: the two that begin `aBusThatHasLostItsTail`, `aBusWhoseSurvivorMissedARegistrationRecallsIt` and `aRegistrationIsConfirmedOnceOrderManagementHasItOrTheMarginHasPassed`.
+A bus that is in doubt right after a restore recalls the backup's copy, and so also a consumer that was retired since. That one holds the trim, and `status` names it.
+Dropping the copy at a restore would risk the opposite, which is silent.
+
+**Tests.** In `RecoveredReadersTest`: the two that begin `aBusThatHasLostItsTail`, `aBusWhoseSurvivorMissedARegistrationRecallsIt`,
+`aBusMemberInDoubtServesNoReaderOnceItsLeaderIsGoneToo` and `aRegistrationIsConfirmedOnceOrderManagementHasItOrTheMarginHasPassed`.
 
 **Cost.** After a reboot of the bus, every key and the trim wait until `oms-1` has a leader. An outside consumer's commit takes up to 10 ms and a commit in `oms-1`
 longer, or `trim_margin_ms` while that group has no leader. It adds at most 100 entries a second to that log. The cluster's own consumers do not wait.

@@ -53,6 +53,9 @@ final class KeyCommands {
                 throw new IllegalArgumentException(
                         "a key's subject is 1 to 64 letters, digits or . _ @ -, not '" + subject + "'");
             }
+            if (subject.equals(Identity.RECOVERY.subject())) {
+                throw new IllegalArgumentException("the name " + subject + " is the cluster's own");
+            }
             return new Identity(scope, subject, serial != null ? serial : Serials.FIRST);
         }
     }

@@ -12,6 +12,9 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Layout;
+import io.kestrel.operations.NodeProcess;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Generations;
@@ -150,6 +153,7 @@ class RecoveredReadersTest {
                             .id())
                     .isLessThan(committedId);
         }
+        local.run("key admin " + Identity.RECOVERY.subject()).failedWith(2, "the cluster's own");
         local.ok("up");
         deposit("unread");
         readAndCommit(committedId);
@@ -170,8 +174,7 @@ class RecoveredReadersTest {
         local.ok("stop " + BUS);
         local.ok("register" + RISK);
         for (String lost : List.of("bus-1-b", "bus-1-c")) {
-            local.process(lost).kill();
-            local.process(lost).awaitExit();
+            kill(lost);
             disks.erase(lost);
         }
         for (String member : List.of(BUS, "bus-1-b", "bus-1-c")) {
@@ -183,6 +186,28 @@ class RecoveredReadersTest {
         local.ok("force-admission --accept-data-loss " + BUS);
 
         assertThat(changes().consumers()).anyMatch(cursor -> cursor.consumer().equals("risk"));
+    }
+
+    @Test
+    void aBusMemberInDoubtServesNoReaderOnceItsLeaderIsGoneToo() throws IOException {
+        local.close();
+        create(3);
+        setMarginMs(3_600_000);
+        local.ok("up");
+        local.ok("verify");
+        kill("oms-1-a", "oms-1-b", "oms-1-c", BUS);
+        try (Cluster cluster = local.open()) {
+            SharedScratchpad.delete(cluster.config().id(), BUS);
+            local.ok("start " + BUS);
+            local.awaitStatus("its readmission", status -> status.node(BUS).isHealthy());
+            kill("bus-1-b", "bus-1-c", BUS);
+            local.ok("start " + BUS);
+            local.awaitStatus("its start", status -> status.node(BUS).replica() != null);
+
+            assertThatThrownBy(() -> cluster.node(BUS).read(CHANGES, 0, 1, TestCluster.PATIENCE, block -> {}))
+                    .isInstanceOf(KestrelException.class)
+                    .isNotInstanceOf(RangeUnavailableException.class);
+        }
     }
 
     @Test
@@ -259,6 +284,14 @@ class RecoveredReadersTest {
         disks.startOn("matching-1-a", stale);
         Run.kestrel(List.of("force-admission", "--config", old.toString(), "--accept-data-loss", "matching-1-a"))
                 .failedWith(1, "copy the current file here");
+    }
+
+    private void kill(String... nodes) throws IOException {
+        for (String node : nodes) {
+            NodeProcess process = local.process(node);
+            process.kill();
+            process.awaitExit();
+        }
     }
 
     private void setMarginMs(long millis) throws IOException {

@@ -91,7 +91,7 @@ final class NewBus {
         asking = asking == null ? new RevokedKeys(platform, config.members("oms-1"), key) : asking;
         revoked = asking;
         asking.poll(nowNs);
-        asksFirst = mustAskFirst(replica.hasLeader());
+        asksFirst = mustAskFirst(mayServeReaders());
         if (asking.isKnown() && nowNs - comparedNs >= COMPARE_NS) {
             comparedNs = nowNs;
             List<Identity> lacking = asking.all().stream()
@@ -139,13 +139,12 @@ final class NewBus {
                 || message instanceof NodeMessage.Watch) {
             return true;
         }
-        // A member with no leader refuses all but an operator's requests anyway.
         if (message instanceof NodeMessage.Control control && mustAskFirst(true)) {
             session.send(new NodeMessage.Rejected(control.call(), replica.name() + " waits for " + AWAITED));
             return false;
         }
         boolean lacksCursors = message instanceof NodeMessage.Call && replica.isLeading() && !consumers.isRecalled();
-        if (lacksCursors || mustAskFirst(replica.hasLeader())) {
+        if (lacksCursors || mustAskFirst(mayServeReaders())) {
             session.close();
             return false;
         }
@@ -155,6 +154,11 @@ final class NewBus {
     /** Why no reader is served, or empty. */
     String trouble() {
         return asksFirst ? AWAITED : "";
+    }
+
+    /** One that waits for its readmission tells them why it does not. */
+    private boolean mayServeReaders() {
+        return replica.hasLeader() || !replica.isRecovering();
     }
 
     private boolean mustAskFirst(boolean serves) {
