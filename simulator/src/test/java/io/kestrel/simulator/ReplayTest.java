@@ -89,14 +89,17 @@ class ReplayTest {
 
     @Test
     void aReplayGoesNoFasterThanTheDiskTakesItsOutput() {
-        scenario.trade(15_000);
+        for (int i = 0; i < 4; i++) {
+            scenario.trade(10_000);
+        }
         replaying.host().crash();
         replaying.host().disk().setStuck(true);
         replaying.host().start();
         scenario.waitSeconds(1);
 
-        // 64 pages and a ring, and what the last stretch made.
-        assertThat(scenario.output(replaying, "reports-1").heldBytes()).isLessThan(400_000);
+        // The limit is 1 MiB here. The reports alone are half as much again.
+        assertThat(scenario.statusOf(replaying).appliedIndex())
+                .isLessThan(scenario.statusOf(leader).appliedIndex() * 4 / 5);
         assertThat(isReplaying(replaying)).isTrue();
         replaying.host().disk().setStuck(false);
         finish();

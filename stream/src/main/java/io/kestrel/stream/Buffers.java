@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Buffers {
     private static final int MOST_UNWRITTEN_PAGES = 64;
 
+    /** So little is no danger to any heap, however small the pages are. */
+    private static final long HARMLESS_BYTES = 1 << 20;
+
     private final Platform platform;
     private final SegmentFiles files;
     private final int pageBytes;
@@ -67,7 +70,7 @@ public final class Buffers {
 
     /** Whether the pages that have left their rings, and wait on the heap to be written, are as many as may be. */
     boolean isAheadOfDisk() {
-        return files.unwrittenPages() >= MOST_UNWRITTEN_PAGES;
+        return files.unwrittenPages() >= Math.max(MOST_UNWRITTEN_PAGES, HARMLESS_BYTES / pageBytes);
     }
 
     /** Called once, after the snapshot is restored and before the log is replayed. */
