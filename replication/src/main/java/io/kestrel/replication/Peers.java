@@ -48,6 +48,10 @@ final class Peers {
     /** The configuration's addresses, corrected by what processes say of themselves. */
     private final Map<String, Address> hints = new HashMap<>();
 
+    /** Empty processes that are dialled for a while in the place of silent members. See {@link #tryInstead}. */
+    private final Map<String, Address> standIns = new HashMap<>();
+
+    private long standInsEndNs;
     private @Nullable Member lastLeader;
     private @Nullable Member invited;
     private boolean wasForced;
@@ -61,6 +65,7 @@ final class Peers {
         this.membership = membership;
         this.key = key;
         this.listener = listener;
+        this.standInsEndNs = platform.nanoTime() - settings.stuckDiskNs();
         settings.members().forEach(member -> hints.put(member.name(), member.address()));
         this.self = new Member(settings.name(), requireNonNull(hints.get(settings.name())));
     }
@@ -111,6 +116,38 @@ final class Peers {
         if (dialled != membership.current() || forced != wasForced) {
             wasForced = forced;
             redraw(forced || !membership.isBinding() || membership.rivalOf(self).isPresent());
+        }
+    }
+
+    /**
+     * A group that waits for all its members may have had a dead one replaced, and has no leader that could log that. So
+     * an empty process with a silent member's name is dialled in its place, by turns, and counts only among all.
+     */
+    void tryInstead(Member empty) {
+        long nowNs = platform.nanoTime();
+        if (link(empty.name()) != null || standIns.containsKey(empty.name())) {
+            return;
+        }
+        if (standIns.isEmpty()) {
+            if (nowNs - standInsEndNs < settings.stuckDiskNs() / 2) {
+                return;
+            }
+            standInsEndNs = nowNs + 2 * settings.stuckDiskNs();
+        }
+        standIns.put(empty.name(), empty.address());
+        dialled = List.of();
+    }
+
+    boolean hasStandIns() {
+        return !standIns.isEmpty();
+    }
+
+    /** Goes back to the log's addresses once there is a leader, or their turn has come. */
+    void reviewStandIns(boolean led, long nowNs) {
+        if (led || nowNs - standInsEndNs >= 0) {
+            standIns.clear();
+            standInsEndNs = nowNs;
+            dialled = List.of();
         }
     }
 
@@ -180,9 +217,8 @@ final class Peers {
     private void redraw(boolean searching) {
         dialled = membership.current();
         located = dialled.stream()
-                .map(member -> searching
-                        ? new Member(member.name(), hints.getOrDefault(member.name(), member.address()))
-                        : member)
+                .map(member -> new Member(
+                        member.name(), (searching ? hints : standIns).getOrDefault(member.name(), member.address())))
                 .toList();
         List<Member> wanted = new ArrayList<>(located);
         if (invited != null && !invited.isNamedIn(located)) {

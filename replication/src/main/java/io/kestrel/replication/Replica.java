@@ -92,6 +92,9 @@ public final class Replica implements Leadership {
             roles.current().onStall(nowNs);
         }
         lastCycleNs = nowNs;
+        if (peers.hasStandIns()) {
+            peers.reviewStandIns(roles.hasLeader(), nowNs);
+        }
         peers.alsoDial(roles.current() instanceof Leader leader ? leader.invited() : null);
         peers.follow(roles.isForced() && !(roles.current() instanceof Leader));
         peers.poll(nowNs);

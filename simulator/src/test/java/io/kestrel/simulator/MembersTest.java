@@ -119,6 +119,38 @@ class MembersTest {
     }
 
     @Test
+    void afterAPowerCutAnEmptyReplacementCompletesTheElectionByAll() {
+        handOver(a, a, b, c);
+        Stream.of(a, b, c).forEach(machine -> machine.host.cutPower());
+        b.start();
+        c.start();
+        site.world.runFor(2 * World.SECONDS);
+
+        Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+
+        handOver(b, next, b, c);
+        assertThat(b.status().members()).isEqualTo(rollOf(next, b, c));
+    }
+
+    @Test
+    void butAReplacedHostThatHasItsDiskDoesNot() {
+        handOver(b, a, b, c);
+        a.host.crash();
+        Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+        change(b, b, c);
+        change(b, next, b, c);
+        site.await("the replacement follows", () -> next.follows(b));
+        Stream.of(next, b, c).forEach(machine -> machine.host.cutPower());
+
+        Stream.of(a, b, c).forEach(Machine::start);
+        site.world.runFor(10 * World.SECONDS);
+
+        assertThat(Stream.of(a, b, c)).noneMatch(Machine::leads);
+        next.start();
+        handOver(b, next, b, c);
+    }
+
+    @Test
     void aForcedSurvivorFindsTheReplacementsOfALostMajority() {
         handOver(c, a, b, c);
         a.host.crash();
