@@ -12,10 +12,12 @@ order-management group that answers, and `OldFiles` says which commands ask it. 
 afterwards. `statement` and `trace` ask the ledgers if order management is away. `setup` waits until every group has logged the
 file's counts, and never raises a cap. `status` shows the difference.
 
+The log also counts bus groups, from rules 4. `add-group` refuses a stopped cluster, since nothing could then say whether the next number is free. `Venue`'s
+changes make the same comparison, so Java callers are covered.
+
 **Options.** A gate inside `Venue.groups()` would cover more callers, but recovery calls that with no leader to ask. Inferring the count from
 the supply cap needs no wait in `setup`, but an operator's own cap of a half would have locked every command out.
 
-**Tests.** `MembersTest.aLeaderWithAnOldFileLowersNoCountOfGroups`, and the end of `GrowthTest.newGroupsOfEveryKindTradeWithTheOldOnes`.
+**Tests.** `MembersTest.aLeaderWithAnOldFileLowersNoCountOfGroups`, and `GrowthTest`.
 
 **Cost.** One query for each such command, and for `status`. `setup` fails after 30 s while an order-management leader has the old file.
-Bus groups are not counted: one that an old file lacks carries only streams of groups that the file lacks too, and `setup` repeats revocations there.

@@ -4,13 +4,17 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Certificates;
 import io.kestrel.operations.Cluster;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "certify", description = "Make TLS certificates for new or moved nodes. Needs secrets/authority.key.")
 final class CertifyCommand extends ClusterCommand {
-    @Parameters(paramLabel = "NODE", arity = "0..*", description = "Default: every node that has none.")
+    @Parameters(
+            paramLabel = "NODE",
+            arity = "0..*",
+            description = "Default: every node that has none, or an expired one.")
     private List<String> names = List.of();
 
     @Override
@@ -18,7 +22,7 @@ final class CertifyCommand extends ClusterCommand {
         Certificates certificates = cluster.secrets().certificates();
         List<NodeConfig> nodes = names.isEmpty()
                 ? cluster.config().nodes().stream()
-                        .filter(node -> !certificates.has(node))
+                        .filter(node -> certificates.lacksAt(node, Instant.now()))
                         .toList()
                 : names.stream().map(cluster.config()::node).toList();
         certificates.issue(nodes);

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
 import java.io.IOException;
@@ -13,8 +12,6 @@ final class OldFiles {
         LoggedGroups groups = new LoggedGroups(cluster);
         switch (command) {
             case "accounts",
-                    "add-accounts",
-                    "add-asset",
                     "add-instrument",
                     "backup",
                     "balances",
@@ -23,9 +20,8 @@ final class OldFiles {
                     "history",
                     "limits",
                     "load",
-                    "repair-bus",
-                    "resume" -> groups.requireInFile();
-            case "add-group", "add-ledger" -> groups.requireInFileIfRunning();
+                    "repair-bus" -> groups.requireInFile();
+            case "add-ledger" -> groups.requireInFileIfRunning();
             case "statement", "trace", "verify" -> groups.requireRecordedInFile();
             default -> {}
         }
@@ -43,13 +39,7 @@ final class OldFiles {
         switch (command) {
             // It has waited for order management, which the check before it does not.
             case "verify" -> new LoggedGroups(cluster).requireInFile();
-            case "cancel-only", "halt", "revoke" -> {
-                try {
-                    new LoggedGroups(cluster).requireInFile();
-                } catch (KestrelException e) {
-                    throw new KestrelException("that holds only in the groups of this file: " + e.getMessage(), e);
-                }
-            }
+            case "revoke" -> new LoggedGroups(cluster).requireInFileAfterActing();
             default -> {}
         }
     }

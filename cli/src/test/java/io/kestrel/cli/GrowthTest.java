@@ -28,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Groups join a cluster of real processes, none of which is restarted. */
 class GrowthTest {
+    private static final String STRANGER =
+            "\n[[node]]\nname = \"oms-1-b\"\ngroup = \"matching-1\"\naddress = \"127.0.0.1:1\"\n";
+
     @TempDir
     Path dir;
 
@@ -47,6 +50,10 @@ class GrowthTest {
 
             String oldFile = Files.readString(Cluster.fileIn(dir));
             local.ok("add-group bus");
+            String grownFile = Files.readString(Cluster.fileIn(dir));
+            Files.writeString(Cluster.fileIn(dir), oldFile);
+            local.run("add-group bus").failedWith(1, "the cluster has bus-2");
+            Files.writeString(Cluster.fileIn(dir), grownFile);
             local.ok("add-group matching");
             local.ok("add-group oms");
             local.ok("add-instrument --instrument 9 --symbol BUSY --matching-group 2");
@@ -110,6 +117,11 @@ class GrowthTest {
                     "halt")) {
                 local.run(command).failedWith(1, "the cluster has oms-2 and matching-2");
             }
+            try (Cluster old = local.open()) {
+                assertThatThrownBy(() -> old.venue().addAccounts(21, 22, 0)).hasMessageContaining("has oms-2");
+                assertThatThrownBy(() -> old.venue().changeEverywhere(new OmsChange.SetLimits(0, 5, 5)))
+                        .hasMessageContaining("has oms-2");
+            }
             assertThat(local.ok("status")).anyMatch(line -> line.contains("the cluster has oms-2 and matching-2"));
         } finally {
             Files.writeString(Cluster.fileIn(dir), newFile);
@@ -119,6 +131,32 @@ class GrowthTest {
                 .singleElement()
                 .asString()
                 .containsIgnoringCase("halt");
+    }
+
+    @Test
+    void aGroupThatCannotBeAddedLeavesTheFileAloneAndUpFailsBesideAStuckStream() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Path file = Cluster.fileIn(local.dir());
+            String text = Files.readString(file);
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("oms-1-a");
+            local.ok("deposit --account 1 --asset 0 --id most --amount " + (Long.MAX_VALUE / 2 + 1));
+
+            local.run("add-group oms").failedWith(1, "units of asset 0, and beside one more group");
+            assertThat(file).hasContent(text);
+
+            Files.writeString(file, text + STRANGER);
+            local.run("members matching-1").failedWith(2, "must start with matching-1-");
+            Files.writeString(file, text);
+
+            local.ok("verify");
+            local.ok("down");
+            local.run("add-group matching").failedWith(1, "order management is not running");
+            local.ok("up");
+
+            disks.goBackUnnoticed("oms-1-a", stale);
+            local.run("up").failedWith(1, "changes-1 is stuck: ALARM");
+        }
     }
 
     @Test

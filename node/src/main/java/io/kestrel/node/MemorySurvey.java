@@ -131,7 +131,8 @@ final class MemorySurvey {
                 least(List.of(ownGroup), logged.stateBytes(), bytes -> bytes),
                 orders,
                 matchingGroups,
-                rules >= 3 ? omsGroups : 0);
+                rules >= 3 ? omsGroups : 0,
+                rules >= 4 ? Math.max(logged.busGroups(), config.groups("bus")) : 0);
         if (!found.equals(logged)) {
             platform.log("capacities now fit " + (found.stateBytes() >> 20) + " MiB here"
                     + (found.matchingOrders() == 0 ? "" : " and " + found.matchingOrders() + " orders in matching"));

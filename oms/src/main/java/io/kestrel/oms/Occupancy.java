@@ -24,7 +24,8 @@ record Occupancy(OmsState state) {
                         capacities.memoryBytes(),
                         capacities.matchingOrders(),
                         capacities.matchingGroups(),
-                        state.peers.count()));
+                        state.peers.count(),
+                        (int) state.busGroups.get(0)));
     }
 
     /** A line for each table that is over four fifths full. */

@@ -243,6 +243,9 @@ public final class OmsMachine implements Machine {
             if (state.venue.hasRules3()) {
                 state.peers.setCount(memory.omsGroups());
             }
+            if (state.venue.hasRules4()) {
+                state.busGroups.set(0, memory.busGroups());
+            }
         } else if (call instanceof OmsCall.Tick tick && state.venue.hasRules4()) {
             sessions.onTick(tick);
         } else if (call instanceof OmsCall.KeepConsumers keep && state.venue.hasRules4()) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import java.io.IOException;
@@ -38,6 +39,9 @@ final class OmsState {
     final PeerGroups peers = new PeerGroups(sinceRules3);
     final UncountedReduces uncounted = new UncountedReduces(sinceRules3);
     final BusConsumers busConsumers = new BusConsumers(sinceRules4);
+
+    /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */
+    final LongArray busGroups = sinceRules4.array(1);
 
     /** Rises with every change that can make a {@link Run} wrong. Other changes only spoil its hints. */
     long shape() {

@@ -5,8 +5,14 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.real.Authority;
 import io.kestrel.platform.real.Tls;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 
 /** The PEM files among a cluster's secrets: {@code authority.pem} and {@code .key}, and such a pair for each node. */
@@ -39,6 +45,22 @@ public final class Certificates {
         return Files.exists(certificateOf(node));
     }
 
+    /** Whether the node has no certificate here, or one that has expired. */
+    public boolean lacksAt(NodeConfig node, Instant now) {
+        if (!has(node)) {
+            return true;
+        }
+        try (InputStream pem = Files.newInputStream(certificateOf(node))) {
+            var certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+            return certificate.getNotAfter().toInstant().isBefore(now);
+        } catch (CertificateException damaged) {
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     Tls forClient() {
         return config.usesTls() ? scoped(Tls.trusting(existing(authority()))) : Tls.NONE;
     }
@@ -55,7 +77,12 @@ public final class Certificates {
         return config.tlsOnLoopback() ? tls.forced() : tls;
     }
 
+    /** Nobody would trust a second authority, and its key would overwrite the first one's. */
     private Authority create() throws IOException {
+        if (canIssue() || config.nodes().stream().anyMatch(this::has)) {
+            throw new IllegalArgumentException(authority() + " is missing, but this cluster has had one: copy it here "
+                    + "from any node. To start afresh, first delete authority.key and the folder nodes beside it");
+        }
         Authority authority = Authority.create(config.id());
         DurableFiles.write(folder.resolve("authority.key"), authority.pem().privateKey());
         DurableFiles.write(authority(), authority.pem().certificate());

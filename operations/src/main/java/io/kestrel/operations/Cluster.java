@@ -178,7 +178,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public Venue venue() {
-        return new Venue(config, connections());
+        return new Venue(config, connections(), new LoggedGroups(this));
     }
 
     public NodeProcess process(String node) {

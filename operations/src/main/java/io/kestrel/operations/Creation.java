@@ -8,6 +8,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.node.Node;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,9 @@ public final class Creation {
         ClusterStatus status = cluster.status();
         for (NodeConfig node : nodes) {
             requireBlank(node);
+            if (Streams.source(node.group()) > 1) {
+                JoinerNames.require(node.name(), node.group());
+            }
             DataDisks.requireFit(cluster.file(), node);
             if (status.group(node.group()).stream()
                     .map(ClusterStatus.NodeState::replica)

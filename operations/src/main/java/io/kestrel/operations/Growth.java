@@ -45,7 +45,11 @@ public final class Growth {
         if (busGroup != 0 && (onKafka || kind.equals("bus"))) {
             throw new IllegalArgumentException("--bus-group is for a group that publishes to the built-in bus");
         }
+        new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
+        if (kind.equals("oms")) {
+            new SmallerShares(cluster).requireRoom();
+        }
         String group = kind + "-" + (config.groups(kind) + 1);
         List<NodeConfig> nodes = nodesOf(config, group, hosts, firstPort);
         String text = Files.readString(cluster.file());

@@ -38,13 +38,35 @@ public final class LoggedGroups {
         require(Waiting.forResult(lacking(TIMEOUT)));
     }
 
-    /** The same, unless order management has been stopped. It also fails if the file has missed a restore. */
+    /** The same, for what has been done wherever it could be. */
+    public void requireInFileAfterActing() {
+        try {
+            requireInFile();
+        } catch (KestrelException e) {
+            throw new KestrelException("that holds only in the groups of this file: " + e.getMessage(), e);
+        }
+    }
+
+    /** As {@link #requireInFile}, unless order management has been stopped. It also fails if the file has missed a restore. */
     public void requireInFileIfRunning() throws IOException {
-        if (statusOfThisGeneration().nodes().stream()
-                .anyMatch(node ->
-                        Streams.kind(node.group()).equals("oms") && !node.role().equals("down"))) {
+        if (isRunning()) {
             requireInFile();
         }
+    }
+
+    /** For adding a group: only the log can say whether the next number is free. */
+    void requireRunningAndInFile() throws IOException {
+        if (!isRunning()) {
+            throw new KestrelException(
+                    "order management is not running, and only it knows which groups there are; run kestrel up first");
+        }
+        requireInFile();
+    }
+
+    private boolean isRunning() throws IOException {
+        return statusOfThisGeneration().nodes().stream()
+                .anyMatch(node ->
+                        Streams.kind(node.group()).equals("oms") && !node.role().equals("down"));
     }
 
     /** For reading the record, which needs no order management: if that is away, the ledgers show what groups there are. */
@@ -93,9 +115,12 @@ public final class LoggedGroups {
                 first.completeExceptionally(failure.getCause());
             }
         });
-        return first.thenApply(
-                logged -> Stream.concat(after("oms", logged.omsGroups()), after("matching", logged.matchingGroups()))
-                        .toList());
+        return first.thenApply(logged -> Stream.of(
+                        after("oms", logged.omsGroups()),
+                        after("matching", logged.matchingGroups()),
+                        after("bus", config.kafka().isEmpty() ? logged.busGroups() : 0))
+                .flatMap(names -> names)
+                .toList());
     }
 
     /**
@@ -105,7 +130,7 @@ public final class LoggedGroups {
     void requireAgreement() throws IOException {
         requireInFile();
         statusOfThisGeneration();
-        if (config.groups("oms") == 1 && config.groups("matching") == 1) {
+        if (config.groups("oms") == 1 && config.groups("matching") == 1 && config.groups("bus") <= 1) {
             return;
         }
         List<OmsClient> groups = cluster.venue().groups();
@@ -130,7 +155,10 @@ public final class LoggedGroups {
     }
 
     private boolean hasAll(OmsCall.SetMemory logged) {
-        return logged.omsGroups() >= config.groups("oms") && logged.matchingGroups() >= config.groups("matching");
+        // Older rules do not count the bus.
+        return logged.omsGroups() >= config.groups("oms")
+                && logged.matchingGroups() >= config.groups("matching")
+                && (logged.busGroups() == 0 || logged.busGroups() >= config.groups("bus"));
     }
 
     private CompletableFuture<OmsCall.SetMemory> ask(int omsGroup, Duration timeout) {

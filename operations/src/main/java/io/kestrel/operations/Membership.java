@@ -42,6 +42,10 @@ public final class Membership {
     public void reconcile(String group) throws IOException {
         List<Member> wanted = cluster.config().members(group);
         takeLeadershipFromLeavers(group);
+        List<Member> logged = leaderOf(group).members();
+        wanted.stream()
+                .filter(member -> !member.isNamedIn(logged))
+                .forEach(joiner -> JoinerNames.require(joiner.name(), group));
         for (Member member : wanted) {
             if (!leaderOf(group).members().contains(member)) {
                 bringUp(cluster.process(member.name()));

@@ -3,10 +3,12 @@ package io.kestrel.operations;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.protocol.TradingState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -40,9 +42,34 @@ final class Startup {
         holdsWithin(
                 STRAGGLERS,
                 status -> status.nodes().stream().allMatch(NodeState::isHealthy)
-                        && status.streams().stream()
-                                .allMatch(stream -> stream.stuck().isEmpty()));
+                        && stuck(status).isEmpty());
+        requireFlow();
         return cluster.status();
+    }
+
+    /** A halted venue is not meant to trade yet, as after a restore that loses data. */
+    private void requireFlow() throws IOException {
+        if (stuck(cluster.status()).isEmpty()
+                || cluster.venue().groups().stream().allMatch(oms -> oms.venue().state() == TradingState.HALTED)) {
+            return;
+        }
+        var last = new AtomicReference<>("");
+        // No waiting ends an alarm.
+        holdsWithin(TIMEOUT, status -> {
+            last.set(stuck(status));
+            return last.get().isEmpty() || last.get().contains("ALARM");
+        });
+        if (!last.get().isEmpty()) {
+            throw new KestrelException("the nodes are running, but the cluster cannot trade:" + last.get());
+        }
+    }
+
+    /** A stream that waits for {@code repair-bus} is left out: that needs the nodes, and so comes after this. */
+    private static String stuck(ClusterStatus status) {
+        return status.streams().stream()
+                .filter(stream -> !stream.stuck().isEmpty() && !stream.stuck().contains(", but it is trimmed through "))
+                .map(stream -> "\n  " + stream.name() + " is stuck: " + stream.stuck())
+                .collect(Collectors.joining());
     }
 
     private boolean hasLeaders(ClusterStatus status) {

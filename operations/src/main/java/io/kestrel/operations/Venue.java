@@ -11,6 +11,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TradingState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,7 +22,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
-/** All order-management groups as one: sends each change to the groups that it concerns. */
+/**
+ * All order-management groups as one: sends each change to the groups that it concerns. With a file that lacks a group,
+ * changes fail, but one that stops trading or shuts out a key is first made where it can be.
+ */
 public final class Venue {
     private static final ExecutorService CALLS = Executors.newCachedThreadPool(call -> {
         Thread thread = new Thread(call, "venue-call");
@@ -31,8 +35,10 @@ public final class Venue {
 
     private final List<OmsClient> groups;
     private final int matchingGroups;
+    private final LoggedGroups logged;
 
-    Venue(ClusterConfig config, Connections connections) {
+    Venue(ClusterConfig config, Connections connections, LoggedGroups logged) {
+        this.logged = logged;
         this.groups = IntStream.rangeClosed(1, config.groups("oms"))
                 .mapToObj(group -> connections.oms(config.members("oms-" + group)))
                 .toList();
@@ -64,7 +70,11 @@ public final class Venue {
                 away = e;
             }
         }
-        throw away != null ? away : new IllegalArgumentException("there is no account " + account);
+        if (away != null) {
+            throw away;
+        }
+        logged.requireInFile();
+        throw new IllegalArgumentException("there is no account " + account);
     }
 
     /** Applies a transfer in the group that holds its accounts, and its key once in the whole venue. All groups must answer. */
@@ -77,6 +87,18 @@ public final class Venue {
 
     /** Goes to all groups at once, since a halt must reach those that it can without waiting for a lost one. If it fails, send it again. */
     public void changeEverywhere(OmsChange change) {
+        boolean restricts = change instanceof OmsChange.Revoke
+                || (change instanceof OmsChange.SetTrading trading && trading.state() != TradingState.OPEN);
+        if (restricts) {
+            changeInEach(change);
+            logged.requireInFileAfterActing();
+        } else {
+            logged.requireInFile();
+            changeInEach(change);
+        }
+    }
+
+    private void changeInEach(OmsChange change) {
         var changes = groups.stream()
                 .map(group -> CALLS.submit(() -> group.change(change)))
                 .toList();
@@ -106,11 +128,13 @@ public final class Venue {
         if (instrument.matchingGroup() < 1 || instrument.matchingGroup() > matchingGroups) {
             throw new IllegalArgumentException("the cluster has no group matching-" + instrument.matchingGroup());
         }
+        logged.requireInFile();
         groups.get(0).change(new OmsChange.ListInstruments(List.of(instrument)));
         copyMarket();
     }
 
     public void name(OmsChange.AddAsset asset) {
+        logged.requireInFile();
         groups.get(0).change(asset);
         copyMarket();
     }
@@ -137,6 +161,7 @@ public final class Venue {
             throw new IllegalArgumentException("accounts go from 1 to " + AccountRange.MAX_ACCOUNT
                     + ", lowest first; not " + first + " to " + last);
         }
+        logged.requireInFile();
         if (omsGroup < 0 || omsGroup > groups.size()) {
             throw new IllegalArgumentException("the cluster has no group oms-" + omsGroup);
         }

@@ -82,13 +82,19 @@ public sealed interface OmsCall {
      * @param stateBytes what this group's smallest member can give to its state
      * @param matchingOrders this group's part of the orders that the smallest matching node has room for
      * @param omsGroups how many order-management groups the cluster's file has; zero before the third rules
+     * @param busGroups the same for the built-in bus; zero before the fourth rules
      */
     @Tag(40)
     record SetMemory(
             long stateBytes,
             long matchingOrders,
             int matchingGroups,
-            @Since(3) int omsGroups) implements OmsCall {
+            @Since(3) int omsGroups,
+            @Since(4) int busGroups) implements OmsCall {
+        public SetMemory(long stateBytes, long matchingOrders, int matchingGroups, int omsGroups) {
+            this(stateBytes, matchingOrders, matchingGroups, omsGroups, 0);
+        }
+
         public SetMemory(long stateBytes, long matchingOrders, int matchingGroups) {
             this(stateBytes, matchingOrders, matchingGroups, 0);
         }

@@ -1,0 +1,13 @@
+# M11: an `add-group` that failed made every later `up` fail
+
+Suspected by a model that tested the operator's tools.
+
+**How it shows.** A group holds more than half of an asset's possible supply, and `add-group oms` is run. The setup cannot lower its cap, and fails at that step ever after.
+
+**Cause.** The group was written into the file, from which none can be removed, before anything had asked whether the old ones fit their smaller shares. The same holds
+for their shares of matching's memory, where nothing failed, and matching could be given more orders than it has room for.
+
+**Fix.** `add-group oms` first compares each group's deposits and open orders with its share to come, and changes nothing if they do not fit. Deposits that
+arrive in the seconds between that and the setup can still stop the setup, until enough is withdrawn.
+
+**Test.** `GrowthTest.aGroupThatCannotBeAddedLeavesTheFileAloneAndUpFailsBesideAStuckStream`, for the supply. The check of open orders has no test.
