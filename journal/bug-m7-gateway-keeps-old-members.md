@@ -1,18 +1,19 @@
 # M7: a gateway had no market data after all of a group's hosts were replaced
 
-Found by a model that tested the operator's tools.
+Found by a model that tested the operator's tools. Another tested the first fix, and found that a group which moves whole stopped trading.
 
-**How it showed.** Three members were moved in turn. Every later subscription got `book_gap`, until the gateway was restarted.
+**How it showed.** Three members were moved in turn. Every later subscription got `book_gap`, until the gateway was restarted. When a group moved with its disks,
+it elected a leader, but the other groups' streams to it stayed stuck until each of their nodes was restarted.
 
-**Cause.** Only an open link learns of new members. The book's links were opened on first use, from the file as it was at the start.
+**Cause.** Each link learnt of members by itself, from a leader. One that was opened late started from the file, and one that was open never heard of a new file.
 
-**Fix.** A running process takes changed members from its file, for links that it opens later. A reader that is opened later, such as a ledger's,
-also starts from the roll that its `Connections` have learnt by calling that group.
+**Fix.** A process has one `Roll` for each group, which all its links share. It holds the last leader's roll, and the file's list once that has changed. A link with no leader
+dials both. `RollWatch` keeps a link to each group that a replica or gateway may first need long after its start, so the roll follows the log even if no new file comes.
 
-**Options.** Opening the book's links at the start would need no file, at two idle links to each matching node. It was not tried on real processes, and
-is not done. One shared roll in each process would cover every case, but needs a new type in the constructor of every client class.
+**Options.** The first fix only passed a new file to links that were opened later. Passing a roll to every client class would have changed their public constructors, so a link
+finds it through its platform, by the list that it was given. Finding it by a shared name could join two groups into one.
 
-**Tests.** `FileWatchTest.aMovedMemberIsPassedOn`, and `CallerTest` for the learnt roll.
+**Tests.** `CallerTest.aLinkThatIsOpenedAfterEveryMemberWasReplacedFindsTheGroup` and `anOpenLinkFindsAGroupThatHasMovedWholeByTheFile`; `FileWatchTest.aMovedMemberIsPassedOn`.
 
-**What is left.** A gateway's first book of a group, and a replica's first stream to one, still need a present member in that host's file. The manual has
-the file copied to every host at each replacement.
+**Cost.** One more idle link from a replica to each node of the groups that it may publish to, and from a gateway to each matching node. Your own programs still need the
+new addresses when a group moves whole.

@@ -9,6 +9,7 @@ import io.kestrel.monitoring.WebServer;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.FileWatch;
 import io.kestrel.operations.Host;
+import io.kestrel.operations.RollWatch;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -40,14 +41,12 @@ record NodeStart(
                         readings -> readings.add(
                                 Metric.ALARM, "certificate_dates", !tls.doubt().isEmpty()));
         Key key = cluster.key(new Identity(Scope.NODE, node.name(), 1));
-        return new NodeStart(
-                cluster,
-                node,
-                loop,
-                key,
-                new FileWatch(cluster, loop::log),
-                probes,
-                new Warming(cluster, node, loop::log));
+        FileWatch watch = new FileWatch(cluster, loop::log);
+        RollWatch rolls = loop.call(() -> new RollWatch(loop, cluster.config(), node, key));
+        // The first runs at once, so that no loop makes a link from the new file before it.
+        watch.onGrowth(Runnable::run, rolls::onFile);
+        watch.onGrowth(loop, rolls::watch);
+        return new NodeStart(cluster, node, loop, key, watch, probes, new Warming(cluster, node, loop::log));
     }
 
     boolean hasSpareCores() {

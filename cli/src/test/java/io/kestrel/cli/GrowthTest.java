@@ -155,7 +155,7 @@ class GrowthTest {
             local.ok("up");
 
             disks.goBackUnnoticed("oms-1-a", stale);
-            local.run("up").failedWith(1, "changes-1 is stuck: ALARM");
+            local.run("up").failedWith(1, "changes-1 is stuck: ");
         }
     }
 

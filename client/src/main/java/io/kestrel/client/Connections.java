@@ -6,6 +6,7 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Rolls;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,11 @@ public final class Connections implements AutoCloseable {
 
     public GroupClient group(List<Member> members) {
         return groups.computeIfAbsent(List.copyOf(members), known -> new GroupClient(this, known));
+    }
+
+    /** Says which members the cluster's file now has for a group. Links that lose its leader look there too. */
+    public void onFile(String group, List<Member> members) {
+        Rolls.of(loop).onFile(group, members);
     }
 
     public NodeClient node(Member node) {

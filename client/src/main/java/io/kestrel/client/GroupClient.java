@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +48,6 @@ public final class GroupClient {
             deadlines.add(new Deadline(call, platform.nanoTime(), timeout, reply));
             return reply;
         });
-    }
-
-    /** On the loop: the members that were given, and those that the group has now. */
-    List<Member> knownMembers() {
-        return caller == null
-                ? members
-                : Stream.concat(members.stream(), caller.roll().stream())
-                        .distinct()
-                        .toList();
     }
 
     void poll(long nowNs) {

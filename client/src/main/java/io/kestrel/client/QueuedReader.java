@@ -26,8 +26,7 @@ final class QueuedReader implements StreamReader, Subscription.Sink {
     QueuedReader(Connections connections, List<Member> members, String stream, Chain from) {
         this.connections = connections;
         this.subscription = connections.onLoop(platform -> {
-            var following =
-                    new Subscription(platform, connections.group(members).knownMembers(), connections.key(), stream);
+            var following = new Subscription(platform, members, connections.key(), stream);
             following.read(from, this);
             return CompletableFuture.completedFuture(following);
         });

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeMessage.Call;
 import io.kestrel.protocol.NodeMessage.Reply;
+import io.kestrel.protocol.Rolls;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -73,6 +74,42 @@ class CallerTest implements Caller.Answer {
         group.node("b").say(new NodeMessage.Leadership(2, false, ScriptedGroup.MEMBERS));
 
         assertThat(caller.describe()).contains("c:");
+    }
+
+    @Test
+    void aLinkThatIsOpenedAfterEveryMemberWasReplacedFindsTheGroup() {
+        List<Member> later = List.of(new Member("x", new Address("x", 1)));
+        group.node("a")
+                .say(new NodeMessage.Leadership(1, true, List.of(ScriptedGroup.MEMBERS.get(0), later.get(0))))
+                .die();
+        caller.poll(group.advanceMs(1));
+        group.node("x").say(new NodeMessage.Leadership(2, true, List.of(ScriptedGroup.MEMBERS.get(0), later.get(0))));
+        group.node("x").say(new NodeMessage.Leadership(2, true, later));
+
+        Caller second = new Caller(group, ScriptedGroup.MEMBERS, ScriptedGroup.KEY);
+        second.poll(group.advanceMs(1));
+        second.call(false, BODY, this);
+
+        assertThat(group.node("x")
+                        .say(new NodeMessage.Leadership(2, true, later))
+                        .heard())
+                .hasSize(1);
+    }
+
+    @Test
+    void anOpenLinkFindsAGroupThatHasMovedWholeByTheFile() {
+        Rolls.of(group).onFile("oms-1", ScriptedGroup.MEMBERS);
+        group.elect("a").die();
+        caller.call(false, BODY, this);
+        List<Member> moved = List.of(new Member("a", new Address("a2", 1)));
+
+        Rolls.of(group).onFile("oms-1", moved);
+        caller.poll(group.advanceMs(100));
+
+        assertThat(group.node("a2")
+                        .say(new NodeMessage.Leadership(2, true, moved))
+                        .heard())
+                .hasSize(1);
     }
 
     @Test

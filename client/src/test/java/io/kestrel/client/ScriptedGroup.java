@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -34,6 +35,7 @@ final class ScriptedGroup implements Platform, Network {
             .map(name -> new Member(name, new Address(name, 1)))
             .toList();
 
+    private final Map<Class<?>, Object> shared = new HashMap<>();
     private final Map<String, Node> nodes = new HashMap<>();
     private final List<Node> dialled = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom(1);
@@ -94,6 +96,11 @@ final class ScriptedGroup implements Platform, Network {
     @Override
     public long nanoTime() {
         return nowNs;
+    }
+
+    @Override
+    public <T> T shared(Class<T> type, Supplier<T> maker) {
+        return type.cast(shared.computeIfAbsent(type, absent -> maker.get()));
     }
 
     @Override

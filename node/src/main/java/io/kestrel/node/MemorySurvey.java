@@ -8,6 +8,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Rolls;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
@@ -38,8 +39,6 @@ final class MemorySurvey {
     private final Survey survey;
 
     private final Map<Member, Long> answers = new HashMap<>();
-    /** By group, as its leader last said. The cluster's file may be older. */
-    private final Map<String, List<Member>> members = new HashMap<>();
 
     private ClusterConfig config;
     private long stateBytes;
@@ -85,7 +84,6 @@ final class MemorySurvey {
             answers.clear();
             return;
         }
-        members.put(ownGroup, replica.members());
         List<String> groups = new ArrayList<>(matchingGroups());
         groups.add(ownGroup);
         if (survey.poll(nowNs, membersOf(groups))) {
@@ -111,9 +109,6 @@ final class MemorySurvey {
         }
         if (answer.stateBytes() > 0) {
             answers.put(member, answer.stateBytes());
-        }
-        if (!answer.members().isEmpty()) {
-            members.put(group, answer.members());
         }
         hasNews = true;
     }
@@ -162,7 +157,10 @@ final class MemorySurvey {
 
     private List<Member> membersOf(List<String> groups) {
         return groups.stream()
-                .flatMap(group -> members.getOrDefault(group, config.members(group)).stream())
+                .flatMap(group -> (group.equals(ownGroup)
+                                ? replica.members()
+                                : Rolls.of(platform).find(config.members(group)).members())
+                        .stream())
                 .toList();
     }
 }

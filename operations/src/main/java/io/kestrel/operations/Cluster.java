@@ -128,8 +128,9 @@ public final class Cluster implements AutoCloseable {
         return busOver(through, config);
     }
 
-    /** The same, once groups have been added to the file. */
+    /** The same, once the file has changed. Readers that are open learn of moved members too. */
     public Bus busOver(Connections through, ClusterConfig grown) {
+        grown.replicatedGroups().forEach(group -> through.onFile(group, grown.members(group)));
         return config.kafka().isEmpty()
                 ? through.bus(stream -> grown.members(grown.busOf(stream)))
                 : new KafkaBus(kafka(), grown.publishedStreams());

@@ -18,6 +18,9 @@ final class Startup {
     /** A cluster trades without a minority, so that is all the wait a slow or frozen node gets. */
     private static final Duration STRAGGLERS = Duration.ofSeconds(10);
 
+    /** Well over the longest that a first write to Kafka has taken on a busy host. */
+    private static final Duration FLOW = Duration.ofSeconds(30);
+
     private final Cluster cluster;
     private final List<NodeProcess> started = new ArrayList<>();
 
@@ -55,7 +58,7 @@ final class Startup {
         }
         var last = new AtomicReference<>("");
         // No waiting ends an alarm.
-        holdsWithin(TIMEOUT, status -> {
+        holdsWithin(FLOW, status -> {
             last.set(stuck(status));
             return last.get().isEmpty() || last.get().contains("ALARM");
         });

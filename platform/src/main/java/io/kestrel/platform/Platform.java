@@ -1,5 +1,6 @@
 package io.kestrel.platform;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +29,11 @@ public interface Platform {
 
     /** A new thread that shares the loop's computing. */
     ComputeWorker computeWorker(String name);
+
+    /** The one object of a type that all loops of this program share, made on first use. Any thread may ask. */
+    default <T> T shared(Class<T> type, Supplier<T> maker) {
+        return maker.get();
+    }
 
     /** Adds a duty cycle. Cycles run in the order in which they were added. */
     void add(DutyCycle cycle);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A member's address may pass to a node of another group. So nothing that a node says counts until it has shown a
  * roll that shares a name with the last leader's, or at first with the one that was given.
+ * What the program's other links and its file have learnt of the group counts too: see {@link Roll}.
  */
 public final class GroupLink {
     private static final long PROBE_NS = 500_000_000;
@@ -79,6 +80,7 @@ public final class GroupLink {
     private final Listener listener;
     private final Writer out = new Writer();
     private final List<Standby> standbys = new ArrayList<>();
+    private final Roll shared;
     private List<Member> roll;
     private @Nullable Members everyone;
     private @Nullable Link leader;
@@ -94,7 +96,14 @@ public final class GroupLink {
         this.listener = listener;
         this.quickProbeNs = platform.nanoTime();
         this.roll = members;
+        this.shared = Rolls.of(platform).find(members);
         adopt(members);
+        adopt(shared.leads());
+    }
+
+    /** A link that only keeps this program's {@link Roll} of the group current. */
+    public static GroupLink watching(Platform platform, List<Member> members, Key key) {
+        return new GroupLink(platform, members, key, NOBODY);
     }
 
     /** For a reader that chooses among the members itself. */
@@ -123,6 +132,9 @@ public final class GroupLink {
         if (quick) {
             quickProbeNs = nowNs;
             missedProbes = Math.min(missedProbes + 1, LOST_PROBES);
+            if (leader == null) {
+                adopt(shared.leads());
+            }
         }
         for (int i = 0; i < standbys.size(); i++) {
             standbys.get(i).poll(nowNs, quick);
@@ -201,6 +213,7 @@ public final class GroupLink {
     /** A member that is known at two addresses keeps both, since the caller may reach it only by the one that it gave. */
     private void onLeadersRoll(List<Member> members) {
         roll = members;
+        shared.onLeadersRoll(members);
         adopt(roll);
         for (Standby standby : List.copyOf(standbys)) {
             if (!standby.member.isNamedIn(roll) && (leader == null || !leader.equals(standby.dialer.link()))) {
@@ -296,7 +309,7 @@ public final class GroupLink {
 
         private void onClaim(Link link, NodeMessage.Leadership claim) {
             if (!belongs) {
-                if (!Member.shareAName(claim.members(), roll)) {
+                if (!Member.shareAName(claim.members(), roll) && !Member.shareAName(claim.members(), shared.leads())) {
                     stranger = "the node at " + member.address() + " is of another group, with the members "
                             + claim.members().stream().map(Member::name).collect(Collectors.joining(", "));
                     return;

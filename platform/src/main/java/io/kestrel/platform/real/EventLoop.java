@@ -16,16 +16,19 @@ import java.net.Inet4Address;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final List<DutyCycle> cycles = new ArrayList<>();
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+    private volatile Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
     private volatile boolean running = true;
     private final Pace pace = new Pace();
     private long readNs = System.nanoTime();
@@ -105,7 +109,14 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
     public EventLoop sibling(String name) {
-        return start(name, host);
+        EventLoop sibling = start(name, host);
+        sibling.shared = shared;
+        return sibling;
+    }
+
+    @Override
+    public <T> T shared(Class<T> type, Supplier<T> maker) {
+        return type.cast(shared.computeIfAbsent(type, absent -> maker.get()));
     }
 
     static EventLoop start(String name, Host host) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class SimProcess implements Platform, Network {
     /** Where the process accepts connections. */
     record Port(int maxFrameBytes, Link.Listener listener) {}
 
+    private final Map<Class<?>, Object> shared = new HashMap<>();
     private final World world;
     private final Host host;
     private final RandomGenerator random;
@@ -66,6 +68,11 @@ final class SimProcess implements Platform, Network {
     @Override
     public RandomGenerator random() {
         return random;
+    }
+
+    @Override
+    public <T> T shared(Class<T> type, Supplier<T> maker) {
+        return type.cast(shared.computeIfAbsent(type, absent -> maker.get()));
     }
 
     @Override
