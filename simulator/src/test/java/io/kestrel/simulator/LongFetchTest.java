@@ -53,6 +53,19 @@ class LongFetchTest {
                 replica -> scenario.world.network().linksOf(replica.host()).forEach(SimLink::reset));
     }
 
+    /** The log is in memory, so the leader cannot keep it for as long as the fetch takes. */
+    @Test
+    void itEndsUnderALoadThatOutgrowsTheKeptLog() {
+        for (long endNs = scenario.world.nowNs() + 4 * World.SECONDS; scenario.world.nowNs() < endNs; ) {
+            scenario.trade(500);
+        }
+        long appliedIndex = scenario.statusOf(empty).appliedIndex();
+
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+    }
+
     private void requireAnEndDespite(Consumer<Replica> fault) {
         int faults = 0;
         for (; faults < 30 && scenario.statusOf(empty).appliedIndex() == 0; faults++) {
