@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -56,14 +56,15 @@ final class Startup {
                 || cluster.venue().groups().stream().allMatch(oms -> oms.venue().state() == TradingState.HALTED)) {
             return;
         }
-        var last = new AtomicReference<>("");
         // No waiting ends an alarm.
-        holdsWithin(FLOW, status -> {
-            last.set(stuck(status));
-            return last.get().isEmpty() || last.get().contains("ALARM");
-        });
-        if (!last.get().isEmpty()) {
-            throw new KestrelException("the nodes are running, but the cluster cannot trade:" + last.get());
+        String stuck = Await.value(
+                        FLOW,
+                        () -> Optional.of(stuck(cluster.status()))
+                                .filter(now -> now.isEmpty() || now.contains("ALARM")))
+                .orElse(null);
+        stuck = stuck == null ? stuck(cluster.status()) : stuck;
+        if (!stuck.isEmpty()) {
+            throw new KestrelException("the nodes are running, but the cluster cannot trade:" + stuck);
         }
     }
 
