@@ -4,8 +4,11 @@ import select
 import socket
 import ssl
 import time
+from contextlib import suppress
 
 HEARTBEAT_S = 0.5
+# A long replay must leave time for heartbeats.
+MOST_BYTES_A_READ = 1 << 16
 
 
 class Closed(ConnectionError):
@@ -60,11 +63,17 @@ class Link:
         self.socket.close()
 
     def _read(self):
-        try:
-            data = self.socket.recv(1 << 16)  # More than a TLS record, so that none is left half read.
-        except ssl.SSLWantReadError:
-            return
-        if not data:
-            raise ConnectionError("closed")
-        self.incoming += data
-        self.heard = time.time()
+        """Takes all that has come. With TLS a call gives one record, and what is left would count as the venue's delay."""
+        known = len(self.incoming)
+        with suppress(ssl.SSLWantReadError, BlockingIOError):
+            while len(self.incoming) - known < MOST_BYTES_A_READ:
+                try:
+                    data = self.socket.recv(1 << 16)  # More than a TLS record, so that none is left half read.
+                except ConnectionResetError:
+                    data = b""
+                if not data and len(self.incoming) == known:
+                    raise ConnectionError("closed")
+                if not data:
+                    break
+                self.incoming += data
+                self.heard = time.time()

@@ -148,7 +148,11 @@ class Connection(Link):
         frame = self.receive(wait)
         if frame and frame[0] != REPORTS:
             raise Closed("unexpected", f"a frame with tag {frame[0]}")
-        return decode_reports(frame) if frame else (None, [])
+        stream_id, reports = decode_reports(frame) if frame else (None, [])
+        while self._has_frame() and self.incoming[4] == REPORTS:
+            stream_id, more = decode_reports(self.receive(0))
+            reports += more
+        return stream_id, reports
 
     def receive(self, wait):
         """The next frame, or None if none is whole after one wait. Also writes what is queued."""
