@@ -41,8 +41,6 @@ public final class Jvm {
         List<String> flags = new ArrayList<>(COMMON_FLAGS);
         flags.addAll(List.of(
                 "-Xms" + Math.min(node.heapMib(), 384) + "m",
-                // The first touch of a page can stall a virtual machine for milliseconds.
-                "-XX:+AlwaysPreTouch",
                 "-Xmx" + node.heapMib() + "m",
                 "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 16 : 128) + "m",
                 "-XX:+UseG1GC",
@@ -59,6 +57,21 @@ public final class Jvm {
                 // A killed process closes its sockets only once its pages are freed, so fewer pages fail over sooner.
                 "-XX:+UseTransparentHugePages",
                 "-XX:MaxDirectMemorySize=" + host.memoryBytes()));
+        if (node.group().equals(NodeConfig.LEDGER)) {
+            // No order waits for a ledger, but output waits for its start, of which compiling was half. So these are
+            // ten times the usual.
+            flags.addAll(List.of(
+                    "-XX:Tier3InvocationThreshold=2000",
+                    "-XX:Tier3MinInvocationThreshold=1000",
+                    "-XX:Tier3CompileThreshold=20000",
+                    "-XX:Tier4InvocationThreshold=50000",
+                    "-XX:Tier4MinInvocationThreshold=6000",
+                    "-XX:Tier4CompileThreshold=150000",
+                    "-XX:Tier4BackEdgeThreshold=400000"));
+        } else {
+            // The first touch of a page can stall a virtual machine for milliseconds.
+            flags.add("-XX:+AlwaysPreTouch");
+        }
         if (host.isCrowdedBy(config.nodesBeside(node))) {
             // A dozen optimising compilers would take these few cores for the first minute of trading.
             flags.add("-XX:TieredStopAtLevel=1");

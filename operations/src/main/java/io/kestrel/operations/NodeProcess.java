@@ -112,7 +112,8 @@ public final class NodeProcess {
     /** The same, with more JVM flags and environment variables. */
     public long start(List<String> jvmFlags, Map<String, String> environment) throws IOException {
         synchronized (STARTING) {
-            try (FileChannel turn = lockFile("start.lock")) {
+            // A turn of each node's own: on a busy host a launch can take a second, and the last would wait for all.
+            try (FileChannel turn = lockFile(node.name() + ".start.lock")) {
                 turn.lock();
                 OptionalLong running = pid();
                 return running.isPresent() ? running.getAsLong() : launch(jvmFlags, environment);
