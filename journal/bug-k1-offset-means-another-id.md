@@ -1,28 +1,35 @@
 # K1: after a lost tail, a stock consumer's offset stood for a later ID
 
-Found by a model that tested release 0.3.0 on real brokers.
+Found by a model that tested release 0.3.0 on real brokers. **One case is open**, after `repair-bus`.
 
 **How it showed.** A stock consumer committed ID 2,731 and stopped. The brokers lost the topic's tail but not the group's offset. Once the topic had
 grown back, Kestrel counted the consumer at 4,909 and deleted what it had never read. Inside the margin, a refill with fewer fences made it skip 10 IDs.
 
-**Cause.** An offset was turned into an ID by whatever lay there now, and that outranked the ID in `positions`.
+**Cause.** Lost offsets are used again. They get later IDs if the lost tail had fences, which take two offsets each, or if a repair skips IDs.
+An offset was turned into an ID by whatever lay there now.
 
-**Fix.** Before anything is trimmed by an offset, a row of `positions` (`Sighting`) records it, its ID and the topic's leader epoch.
+**Fix.** There are three parts.
 
-- The same offset stands for the same ID from then on.
-- A new offset counts only as far as the end of its own leader epoch, or of the row's if it has none. A log is cut only between epochs. That covers a
-  commit which no publisher saw before the loss.
-- After each fence, and every 5 s, an offset that lies beyond its consumer's next message is moved back.
+- *A refill puts no later ID at any offset.* Before it writes, a leader commits to its own group's log where the topic's tail lies (`Bookmarks`, under rules 4).
+  One that finds fewer fences than the log remembers makes them again first. So an old offset leads at worst to repeats, whenever it is committed or read.
+- *An offset keeps its meaning.* Before anything is trimmed by an offset, a row of `positions` (`Sighting`) records it, its ID and the topic's leader epoch.
+  A new offset counts only as far as the end of its own leader epoch, or of the row's if it has none, since a log is cut only between epochs.
+- *An offset that lies beyond its consumer's next message is moved back*: before a repair skips, after each fence, and every 5 s.
+
+The first fix had only the last two. They left a consumer that started in the quarter second before the move, and a late commit without a leader epoch.
 
 | Option | Outcome |
 | --- | --- |
-| Keep the offset beside the ID, and no more | Not enough: a commit in the last moments before the loss is in no row |
-| Put it in the existing row | Not built: releases up to 0.3.0 read a longer row as 0 |
-| Check every group's offset inside the fence | Not built. It would close the window below, but output would wait for the groups' coordinator |
+| Move the offsets inside every fence | Output would wait for the groups' coordinator, and Kafka refuses the move for a group that has just got a member |
+| Count the lost fences by the producer's epoch | The coordinator's log can be lost too, and the first new fence wipes out the difference |
+| Keep the bookmark in `positions` | It can be put back with the topic, and every fence would need a second broker |
 
-**Left.** A stock consumer that starts in the quarter second between a refill and the move reads from its old offset, and its check of the previous ID
-stops it. A running consumer that commits an offset of the lost tail after Kestrel's first look, without a leader epoch, cannot be told from one that has read the refill.
+**Open.** After a repair, an offset of the lost tail is believed if it is first committed after the repair, and without a leader epoch. Such a commit is, byte for byte,
+that of a consumer which has read that far in the repaired topic, so no rule can count both rightly. Disbelieving both would hold the trim until the venue closes.
+The only cure is never to use the offset again, and Kafka gives out offsets only to records. That means one filler for each skipped ID, which in a new topic is the
+stream's whole history, while output waits. It was not built. Such a consumer's check of the previous ID stops it, and Kafka keeps its messages for `kestrel.keep.ms`.
 
-**Cost.** Up to four rows a second for each stock consumer. One that commits without an epoch around a change of broker may get repeats.
+**Cost.** One more commit before a leader's first write to Kafka. Up to four rows a second for each stock consumer. One that commits without an epoch around a change of broker may get repeats.
 
-**Test.** `KafkaHazardTest.anOffsetFromBeforeALostTailStandsForTheSameIdAndItsConsumerMissesNothing`.
+**Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
+the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad`.

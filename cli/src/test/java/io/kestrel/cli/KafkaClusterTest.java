@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Message;
 import io.kestrel.client.StreamConsumer;
+import io.kestrel.kafka.KafkaBus;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.kafka.StockConsumer;
 import io.kestrel.kafka.Stranger;
@@ -223,6 +224,39 @@ class KafkaClusterTest {
                             () -> Files.readString(log).contains("a result for this group is missing")))
                     .isTrue();
             assertThat(test.ok("balances --account 22")).anyMatch(row -> row.startsWith("22,0,10,0"));
+        }
+    }
+
+    @Test
+    void aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
+                Cluster cluster = test.open()) {
+            var topic = new TopicPartition("kestrel." + cluster.config().id() + "." + RESULTS, 0);
+            // Another's fence takes two offsets, and so does the leader's next.
+            for (int fences = 0; fences < 10; fences++) {
+                Stranger.fence(cluster.kafka(), RESULTS);
+            }
+            test.ok(Tapes.load(folder, 200, 1));
+            long lastId = lastResultOnceRead(test, 1);
+            long lastOffset = StockConsumer.lastOffset(kafka.bootstrap(), topic);
+            test.ok("snapshot matching-1-a");
+            test.ok("down");
+            ((KafkaBus) cluster.bus()).deleteTopics(TestCluster.PATIENCE);
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> ((KafkaBus) cluster.bus())
+                                    .existingStreams(TestCluster.PATIENCE)
+                                    .isEmpty()))
+                    .isTrue();
+
+            test.ok("up");
+
+            test.awaitStatus(
+                    "the refill",
+                    status -> status.stream(RESULTS)
+                            .filter(results -> results.publishedId() == lastId)
+                            .isPresent());
+            assertThat(StockConsumer.lastOffset(kafka.bootstrap(), topic)).isGreaterThanOrEqualTo(lastOffset);
         }
     }
 

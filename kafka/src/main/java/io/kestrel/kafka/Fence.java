@@ -53,6 +53,9 @@ final class Fence implements AutoCloseable {
 
     static final int ANCHOR_SEQUENCE = 0;
 
+    /** Those of the anchor and the marker. */
+    static final int OFFSETS = 2;
+
     private static final int TRANSACTION_TIMEOUT_MS = 10_000;
     private static final long ASK_AGAIN_NS = 1_000_000;
 

@@ -75,6 +75,8 @@ public final class KafkaBus implements Bus {
     public void resumeAt(String stream, Block first, Duration timeout) {
         retry(timeout, () -> {
             try {
+                // Afterwards an offset of the lost tail would soon lead to a message far beyond its consumer's next.
+                consumers.preserve(stream);
                 new TopicWriter(brokers, stream).appendAfterGap(first);
                 return true;
             } catch (ProducerFencedException

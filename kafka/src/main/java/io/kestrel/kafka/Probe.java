@@ -26,8 +26,8 @@ final class Probe implements AutoCloseable {
     private static final int FIRST_WINDOW = 4;
     private static final int GUESSES_A_HALVING = 3;
 
-    /** A topic's last message, and who published it. */
-    record Tail(Position position, Optional<Epoch> epoch) {}
+    /** A topic's last message, who published it, and whether IDs were skipped just before it. */
+    record Tail(Position position, Optional<Epoch> epoch, boolean afterGap) {}
 
     /** The high watermark, and the epoch of the broker that leads the partition. */
     record End(long offset, int leaderEpoch) {}
@@ -127,7 +127,7 @@ final class Probe implements AutoCloseable {
                 throw new KestrelException(
                         "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
             }
-            return new Tail(Position.START, Optional.empty());
+            return new Tail(Position.START, Optional.empty(), false);
         });
     }
 
@@ -145,7 +145,8 @@ final class Probe implements AutoCloseable {
                     last.clear();
                     last.add(new Tail(
                             entry.last(),
-                            BatchHeaders.epochOf(record, brokers.settings().cluster())));
+                            BatchHeaders.epochOf(record, brokers.settings().cluster()),
+                            BatchHeaders.isSkip(record)));
                 }
                 return true;
             });

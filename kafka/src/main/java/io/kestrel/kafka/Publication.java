@@ -7,12 +7,14 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Receiver;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One fence's session, as both the loop and the publishing threads see it. */
@@ -85,17 +87,20 @@ final class Publication {
 
     /** Waits for a quorum round that starts after this call. False if the session ends first. */
     boolean confirmLeadership() throws InterruptedException {
-        var confirmed = new CountDownLatch(1);
-        tell(() -> session.confirmLeadership(() -> {
+        return await(done -> session.confirmLeadership(() -> {
             trimmed = session.trimmed();
-            confirmed.countDown();
+            done.run();
         }));
-        while (!over) {
-            if (confirmed.await(WAKE_MS, TimeUnit.MILLISECONDS)) {
-                return true;
-            }
-        }
-        return false;
+    }
+
+    /** See {@link Receiver.Session#bookmark}. Empty if the session ends first. */
+    OptionalLong bookmark(long id, long offset, boolean afterGap) throws InterruptedException {
+        var lacking = new AtomicLong();
+        boolean answered = await(done -> session.bookmark(id, offset, afterGap, offsets -> {
+            lacking.set(offsets);
+            done.run();
+        }));
+        return answered ? OptionalLong.of(lacking.get()) : OptionalLong.empty();
     }
 
     /** The next block that has been appended, or null if none comes in time. */
@@ -132,6 +137,17 @@ final class Publication {
             over = true;
             session.onFailure(cause);
         });
+    }
+
+    private boolean await(Consumer<Runnable> question) throws InterruptedException {
+        var answered = new CountDownLatch(1);
+        tell(() -> question.accept(answered::countDown));
+        while (!over) {
+            if (answered.await(WAKE_MS, TimeUnit.MILLISECONDS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void report() {

@@ -7,8 +7,10 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.header.Header;
 
 /**
@@ -52,11 +54,17 @@ final class TopicWriter {
             var probe = new Probe(brokers, log);
             // A broker syncs where its log starts but not the log, so a power cut can empty a topic that has been
             // trimmed. It then starts again as if it had been trimmed as far as the sender.
-            Probe.Tail tail = probe.last(partition, end.offset())
-                    .orElseGet(() -> new Probe.Tail(
-                            probe.startOffset(partition) > 0 ? session.trimmed() : Position.START, Optional.empty()));
+            Probe.Tail tail = probe.last(partition, end.offset()).orElseGet(() -> {
+                Position start = probe.startOffset(partition) > 0 ? session.trimmed() : Position.START;
+                return new Probe.Tail(start, Optional.empty(), start.id() > 0);
+            });
             latestSeen = tail.epoch();
             requireNotSuperseded(session.epoch());
+            OptionalLong lacking = session.bookmark(tail.position().id(), end.offset(), tail.afterGap());
+            if (lacking.isEmpty()) {
+                return;
+            }
+            makeUpForLostFences(fence, session, lacking.getAsLong());
             session.onFenced(producer, tail.position(), end);
             List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
             var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
@@ -85,6 +93,17 @@ final class TopicWriter {
                     appender.poll();
                 }
             }
+        }
+    }
+
+    /** Then no offset comes to have a later ID than it had. The next session has the proof that these fences lack. */
+    private void makeUpForLostFences(Fence fence, Publication session, long lackingOffsets) {
+        for (long left = lackingOffsets; left > 0; left -= Fence.OFFSETS) {
+            fence.mark(session::isOver);
+        }
+        if (lackingOffsets > 0) {
+            throw new ProducerFencedException(
+                    partition.topic() + " had lost fences with its tail, which have been made again");
         }
     }
 

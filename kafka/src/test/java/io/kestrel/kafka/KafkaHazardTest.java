@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Chain;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Bookmarks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -182,6 +183,45 @@ class KafkaHazardTest extends KafkaScenario {
         }
     }
 
+    /** Nothing but the refill's own offsets protects this consumer, which commits after Kestrel has looked. */
+    @Test
+    void aRefillPutsNoLaterIdAtAnOffsetOfALostTail() throws IOException {
+        var log = new Bookmarks();
+        long lostOffset = loseAllAfterId100(log);
+
+        Leader next = leader(8, log);
+        publish(next, 400);
+        await(() -> !next.consumers().isEmpty(), () -> "its first look");
+        commitOffset("risk", lostOffset);
+
+        assertThat(idBeforeFirstRecordOf("risk")).isBetween(190L, 200L);
+        assertThat(cursorOf("risk")).isBetween(190L, 200L);
+        assertTopicIsHistoryThrough(400);
+    }
+
+    @Test
+    void aRepairFirstMovesBackTheOffsetsOfALostTail() throws IOException {
+        var log = new Bookmarks();
+        long lostOffset = loseAllAfterId100(log);
+        commitOffset("risk", lostOffset);
+
+        bus.resumeAt(STREAM, HISTORY.block(190, 400), TIMEOUT);
+
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(190);
+
+        // The gap is not made up for.
+        Leader next = leader(8, log);
+        publish(next, 500);
+        assertThat(next.failures).noneMatch(cause -> cause.contains("lost fences"));
+
+        await(() -> !next.consumers().isEmpty(), () -> "its first look");
+        commitOffset("risk", lostOffset - 1);
+        assertThatThrownBy(
+                        () -> assertThat(cursorOf("risk")).isLessThanOrEqualTo(200),
+                        "K1 no longer shows: unmark this, and take it out of the README")
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aCoordinatorThatIsBehindThePartitionCatchesUp() throws IOException {
         publishAndStop(1, 100);
@@ -346,6 +386,37 @@ class KafkaHazardTest extends KafkaScenario {
         batch.awaitRequest();
         old.close();
         return batch;
+    }
+
+    /** The lost tail has six fences and IDs through 200, and neither they nor their transactions leave a trace. Returns where it ended. */
+    private long loseAllAfterId100(Bookmarks log) throws IOException {
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        for (int term = 1; term <= 7; term++) {
+            try (Leader leader = leader(term, log)) {
+                publish(leader, term == 7 ? 200 : 90 + 10 * term);
+            }
+            if (term == 1) {
+                copy(topic + "-0");
+                copy(TRANSACTION_LOG);
+            }
+        }
+        long endOffset = StockConsumer.lastOffset(kafka.bootstrap(), settings.partition(STREAM)) + 1;
+        restartWithCopiesOf(topic + "-0", TRANSACTION_LOG);
+        return endOffset;
+    }
+
+    private Leader leader(long term, Bookmarks log) {
+        Leader leader = node(1, term);
+        leader.bookmarks = log;
+        return leader.fence();
+    }
+
+    private long cursorOf(String consumer) {
+        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).consumers().stream()
+                .filter(cursor -> cursor.consumer().equals(consumer))
+                .findFirst()
+                .orElseThrow()
+                .id();
     }
 
     private long idBeforeFirstRecordOf(String consumer) {

@@ -4,6 +4,7 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Receiver;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /** A node in one term, reduced to what a receiver sees of it: fence, publish from the tail, and fence again on failure. */
 final class Leader implements Receiver.Session, AutoCloseable {
@@ -33,6 +35,9 @@ final class Leader implements Receiver.Session, AutoCloseable {
     volatile long publishedId;
     volatile long consumedId;
     volatile long trimmedId;
+
+    /** What its group's log holds. */
+    volatile Bookmarks bookmarks = new Bookmarks();
 
     private final Receiver receiver;
     private final History history;
@@ -106,6 +111,14 @@ final class Leader implements Receiver.Session, AutoCloseable {
     @Override
     public Position trimmed() {
         return history.at(trimmedId);
+    }
+
+    @Override
+    public void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
+        Bookmarks log = bookmarks;
+        synchronized (log) {
+            lacking.accept(log.place(new Bookmarks.Mark("", id, offset), afterGap));
+        }
     }
 
     @Override

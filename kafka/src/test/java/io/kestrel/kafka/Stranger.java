@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -22,6 +23,16 @@ public final class Stranger {
             byte[] first =
                     consumer.poll(Duration.ofMinutes(1)).iterator().next().value();
             Brokers.await(producer.send(new ProducerRecord<>(topic, first)));
+        }
+    }
+
+    /** Fences as a deposed leader would, and writes nothing. */
+    public static void fence(KafkaSettings settings, String stream) {
+        try (var brokers = new Brokers(settings);
+                var fence = new Fence(brokers, new Topics(brokers).find(settings.name(stream)))) {
+            fence.mark(() -> false);
+        } catch (KafkaException overtaken) {
+            // The leader has fenced again meanwhile, which takes as many offsets.
         }
     }
 

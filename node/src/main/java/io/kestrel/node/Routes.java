@@ -132,7 +132,8 @@ final class Routes {
     }
 
     private Publisher toBus(MessageBuffer buffer) {
-        return new Publisher(platform, buffer, bus.receiver(buffer.name()), "the bus", proposer, bus.trimMarginNs());
+        return new Publisher(platform, buffer, bus.receiver(buffer.name()), "the bus", proposer, bus.trimMarginNs())
+                .under(() -> host.machine().rules().started());
     }
 
     /** Starts publishing under an epoch, or stops if it is null. */

@@ -141,14 +141,13 @@ public final class Host implements StateMachine {
 
     @Override
     public long digest() {
-        return 31 * state.machine.digest()
-                + Positions.ENVELOPE.seal(positions()).getInt(0);
+        return 31 * state.machine.digest() + positions().sealed().getInt(0);
     }
 
     @Override
     public Image image() {
         buffers.mark();
-        Image head = Image.of(Positions.ENVELOPE.seal(positions()));
+        Image head = Image.of(positions().sealed());
         Image body = state.machine.image();
         boolean[] inBody = {false};
         return chunk -> {

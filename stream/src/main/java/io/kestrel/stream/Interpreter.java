@@ -6,6 +6,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -27,6 +28,7 @@ final class Interpreter {
     final Set<Identity> revoked = new LinkedHashSet<>();
 
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
+    private final Bookmarks bookmarks = new Bookmarks();
 
     Interpreter(Function<Outboxes, Machine> factory) {
         machine = factory.apply(outputs);
@@ -83,6 +85,10 @@ final class Interpreter {
                 revoked.add(revoke.key());
             }
             refusal = revoked.contains(revoke.key()) ? null : NodeMessage.Refusal.NOT_WANTED;
+        } else if (command instanceof LogCommand.Bookmark bookmark) {
+            reply = new Writer()
+                    .varint(bookmarks.place(bookmark.mark(), bookmark.afterGap()))
+                    .view();
         } else if (command instanceof LogCommand.Skip skip
                 && open(skip.stream()).skipTo(skip.to())) {
             stream = skip.stream();
@@ -101,7 +107,7 @@ final class Interpreter {
     }
 
     Positions positions() {
-        return new Positions(inputs(), outputs.positions(), List.copyOf(revoked), 0);
+        return new Positions(inputs(), outputs.positions(), List.copyOf(revoked), 0, bookmarks.all());
     }
 
     /** Loads the rest of an image into a new interpreter. */
@@ -118,6 +124,7 @@ final class Interpreter {
             machine.startGeneration(head.startsGeneration());
         }
         revoked.addAll(head.revoked());
+        head.bookmarks().forEach(mark -> bookmarks.place(mark, false));
         head.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
     }
 

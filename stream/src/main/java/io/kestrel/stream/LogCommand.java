@@ -72,6 +72,10 @@ public sealed interface LogCommand {
     @Tag(31)
     record StartGeneration(long generation, List<String> streams) implements LogCommand {}
 
+    /** See {@link Bookmarks#place}, whose result is the reply, as a varint. */
+    @Tag(32)
+    record Bookmark(Bookmarks.Mark mark, boolean afterGap) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

@@ -3,8 +3,11 @@ package io.kestrel.stream;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
+import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Envelope;
 import java.util.List;
+import org.agrona.DirectBuffer;
 
 /**
  * The head of every image: where a group's streams stood, and which keys it refused.
@@ -12,8 +15,22 @@ import java.util.List;
  * @param startsGeneration 0, except in the image that a restore has written
  */
 public record Positions(
-        List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
+        List<NodeStatus.Input> inputs,
+        List<Output> outputs,
+        List<Identity> revoked,
+        long startsGeneration,
+        @Since(4) List<Bookmarks.Mark> bookmarks) {
     public static final Envelope<Positions> ENVELOPE = new Envelope<>(Positions.class);
+
+    public Positions(
+            List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
+        this(inputs, outputs, revoked, startsGeneration, List.of());
+    }
+
+    /** Without bookmarks it has the bytes that earlier releases put into a digest. */
+    DirectBuffer sealed() {
+        return bookmarks.isEmpty() ? ENVELOPE.seal(this, new Writer(), 3) : ENVELOPE.seal(this);
+    }
 
     /** The buffer holds the messages after {@code trimmed}, through {@code last}. */
     public record Output(String stream, Position trimmed, Position last) {}

@@ -9,9 +9,13 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Reader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,7 @@ public final class Publisher {
     private final Proposer proposer;
     private final TrimMargin margin;
     private Gate gate = block -> true;
+    private IntSupplier rules = () -> 0;
     private @Nullable Epoch epoch;
     private @Nullable Attempt attempt;
     private long retryNs;
@@ -71,6 +76,12 @@ public final class Publisher {
 
     public Publisher behind(Gate newGate) {
         gate = newGate;
+        return this;
+    }
+
+    /** Tells it which rules its group has started, and so whether the log may hold {@link Bookmarks}. */
+    public Publisher under(IntSupplier startedRules) {
+        rules = startedRules;
         return this;
     }
 
@@ -318,6 +329,20 @@ public final class Publisher {
         @Override
         public Position trimmed() {
             return buffer.trimmed();
+        }
+
+        @Override
+        public void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
+            if (rules.getAsInt() < Bookmarks.SINCE_RULES) {
+                lacking.accept(0);
+                return;
+            }
+            proposer.propose(
+                    new LogCommand.Bookmark(new Bookmarks.Mark(buffer.name(), id, offset), afterGap), applied -> {
+                        DirectBuffer reply = requireNonNull(applied.reply());
+                        lacking.accept(
+                                new Reader().wrap(reply, 0, reply.capacity()).varint());
+                    });
         }
 
         @Override
