@@ -18,6 +18,8 @@ An offset was turned into an ID by whatever lay there now.
 
 The first fix had only the last two. They left a consumer that started in the quarter second before the move, and a late commit without a leader epoch.
 
+It also went on counting a group that was reset to the topic's first offset at its old ID, which a model that tested it found. Such a group now holds the whole topic again.
+
 | Option | Outcome |
 | --- | --- |
 | Move the offsets inside every fence | Output would wait for the groups' coordinator, and Kafka refuses the move for a group that has just got a member |
@@ -32,4 +34,4 @@ stream's whole history, while output waits. It was not built. Such a consumer's 
 **Cost.** One more commit before a leader's first write to Kafka. Up to four rows a second for each stock consumer. One that commits without an epoch around a change of broker may get repeats.
 
 **Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
-the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad`.
+the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.

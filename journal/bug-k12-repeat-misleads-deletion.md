@@ -9,6 +9,8 @@ Suspected from reading, and shown on real brokers by a model that tested release
 **Fix.** It searches only the part that the publisher's watch has found sound. Beyond that it reads every record, 50,000 a sweep, and stops at the first that it must keep.
 Not deleting from a broken topic at all would be simpler, but only a deletion ends the alarm.
 
-**Left.** A reader that starts while a copy is the topic's last record waits until the next message is published.
+**Open.** A model that tested this fix showed that a repeat still misleads the other searches by ID. A reader can be told of a gap that is none, `skip-consumer` then skips
+messages that the topic holds, and a stock consumer's expired offset can be put back at the topic's end. No fix has been tried. Those searches would have to keep to the sound part too.
+`KafkaCursorTest.aRepeatAtTheTailHidesLaterMessagesFromASearch` is expected to fail.
 
 **Test.** `KafkaContinuityTest.anOldRecordThatIsWrittenAgainDoesNotMisleadTheDeletion`.

@@ -23,6 +23,9 @@ A partition forgets a producer by the time on its last batch, so the tables now 
 Kafka's request to delete a group's offsets takes no condition. Its late copy does what an expiry does: the cursor stays, and the publisher puts the offset back.
 The cursor used to fall back by up to 5 s in either case, and no longer does.
 
+The first fix made every consumer that opens need the right to write to `consumers`, which a model that tested it found. One without that right now only reads its name.
+The end of `KafkaHazardTest.withoutTheRightToAlter...` shows it.
+
 **Left.** The commands and clients of releases up to 0.3.0 take no turn, and no broker can tell their late copies.
 
 **Cost.** Two more rows for a change, and one when a consumer opens. Processes that change one name at once may wait up to 2 s for each other.

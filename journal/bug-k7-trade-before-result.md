@@ -10,4 +10,7 @@ Found by a model that tested release 0.3.0 on real brokers.
 
 **Cost.** Each trade is decoded once more, as on the built-in bus. Trades wait while the results' topic cannot be read.
 
+**Open.** A model that tested this fix found a stall that it brought. If a results topic is empty and its matching group has trimmed everything and is idle, one kept trade of that group
+holds back its whole trades stream. The reader cannot tell that topic from one that is about to be refilled. No fix has been tried, and there is no test yet.
+
 **Test.** `KafkaClusterTest.lostTradesAreNotPublishedAgainBeforeTheirResults`.

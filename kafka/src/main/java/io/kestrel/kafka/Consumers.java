@@ -20,6 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 
@@ -73,9 +74,16 @@ final class Consumers implements AutoCloseable {
      * @param requireWanted throws if the caller has given up, since a turn from after that could end a later call's
      */
     void register(String stream, String consumer, Runnable requireWanted) {
-        Table.Turn name = names.takeTurn(stream, consumer);
-        byte[] row = names.of(stream).get(consumer);
-        if (row != null && !Arrays.equals(row, JOINING)) {
+        Table.Turn name;
+        try {
+            name = names.takeTurn(stream, consumer);
+        } catch (TopicAuthorizationException mayOnlyRead) {
+            if (isRegistered(stream, consumer)) {
+                return;
+            }
+            throw mayOnlyRead;
+        }
+        if (isRegistered(stream, consumer)) {
             return;
         }
         Table.Turn position = positions.takeTurn(stream, consumer);
@@ -167,6 +175,11 @@ final class Consumers implements AutoCloseable {
     public void close() {
         names.close();
         positions.close();
+    }
+
+    private boolean isRegistered(String stream, String consumer) {
+        byte[] row = names.of(stream).get(consumer);
+        return row != null && !Arrays.equals(row, JOINING);
     }
 
     private void mendOffset(String stream, Place place) {

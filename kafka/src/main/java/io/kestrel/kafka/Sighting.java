@@ -65,6 +65,12 @@ record Sighting(long offset, long id, int leaderEpoch) {
         Optional<Long> lastId = probe.last(partition, Math.min(committed.offset(), sureOffset))
                 .map(tail -> tail.position().id());
         // Beyond that it may be an offset of a tail that has been lost.
-        return committed.offset() > sureOffset ? Math.max(knownId, lastId.orElse(0L)) : lastId.orElse(knownId);
+        if (committed.offset() > sureOffset) {
+            return Math.max(knownId, lastId.orElse(0L));
+        }
+        // It will read the whole topic, which may start beyond what it has read.
+        return lastId.orElseGet(() -> probe.first(partition, committed.offset(), endOffset)
+                .map(first -> Math.min(knownId, first.after().id()))
+                .orElse(knownId));
     }
 }

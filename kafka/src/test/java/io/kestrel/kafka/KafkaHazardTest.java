@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.client.Chain;
 import io.kestrel.protocol.BusCall;
@@ -355,6 +356,20 @@ class KafkaHazardTest extends KafkaScenario {
         assertThat(producers()).hasSize(2).allMatch(state -> state.producerEpoch() < Fence.RETIRED_EPOCH);
         assertTopicIsHistoryThrough(200);
         assertThatThrownBy(() -> bus.prepare(TIMEOUT)).hasMessageContaining("lacks the right to Alter");
+
+        // A consumer needs no right to change the names.
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        Brokers.await(admin.createAcls(List.of(new AclBinding(
+                        new ResourcePattern(ResourceType.TOPIC, settings.names().topic(), PatternType.LITERAL),
+                        new AccessControlEntry("User:CLIENTS", "*", AclOperation.WRITE, AclPermissionType.DENY))))
+                .all());
+        await(
+                () -> catchThrowable(() -> bus.call(new BusCall.Retire(STREAM, "nobody"), TIMEOUT)) != null,
+                () -> "the right to go");
+        assertThat(bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT).consumers())
+                .containsExactly(new BusCall.Cursor("risk", 0));
+        assertThatThrownBy(() -> bus.call(new BusCall.Register(STREAM, "other"), TIMEOUT))
+                .hasMessageContaining("TopicAuthorizationException");
     }
 
     @Test
