@@ -1,11 +1,21 @@
-# W1: on Kafka, a ledger is slow to start on a crowded host
+# W1: on Kafka, a ledger was slow to start on a crowded host
 
-**Open.** Found by the audit, which a model wrote.
+Found by the audit, which a model wrote.
 
-**How it shows.** On 8 busy cores, after every process was killed, a trade took 14.6, 12.3 and 20.0 s to a ledger in three audits of 0.3.0. Promise 3 allows 5. To stage it on a larger
-machine, put `taskset -c 0-7` before both `scripts/local-kafka` and `audit/run --kafka ... --brokers ... --groups 2 --rate 2000 --seed 5102`.
+**How it showed.** On 8 busy cores, after every process was killed, a trade took 14.6, 12.3 and 20.0 s to a ledger in three audits of 0.3.0. Promise 3 allows 5.
 
-**Cause,** from a model's profile. The start is about 4 s of class loading. 1,550 of Kafka's classes are not in the class archive, which is made on the built-in bus, and a ledger
-loads them one part after another. With an archive that held them, four starts took 7.5, 5.6, 6.0 and 8.7 s, against 9.7, 9.2, 7.0 and 8.4.
+**Cause.** The audit starts the ledgers last, and each start waited for all others' under one lock, about a second each on such a host. A ledger then needed
+3.1 to 5.6 s of processor time for its first row. Up to 1.7 s of that went on touching its heap, 1.4 to 1.9 s on compilers, and much of the rest on classes that the archive lacked.
 
-**Tried.** No fix yet. It has no test in CI: that audit takes 20 minutes, and needs the cores to itself.
+**Fix.** Each node's start has its own lock. The archive has Kafka's and SQLite's classes. A ledger does not touch its heap in advance, and compiles later.
+With the archive, the heap and only the optimising compiler's limits changed, its start took 2.3 to 2.5 s.
+
+With only that fault staged (`--groups 2 --rate 2000 --seed 5102`, on 8 cores of a busy machine), three restarts took 3.2, 3.2 and 4.9 s, against 9.9, 3.4 and 4.4 before.
+That leaves little room. At a load average of 250 one took 9.4 s, of which 5.7 passed before any ledger had started.
+No whole audit has run since.
+
+Loading Kafka's classes side by side, as replicas do, was not tried: it saves no processor time, which is what is short.
+
+**Cost.** The archive grows from 18 to about 40 MB.
+
+**Tests.** `StartTest`, which checks the steps and not their time.

@@ -1,10 +1,14 @@
-# W2: a bystander waits over a second beside one key's flood
+# W2: a bystander seemed to wait over a second beside one key's flood
 
-**Open.** Found by the audit, which a model wrote.
+Found by the audit, which a model wrote.
 
-**How it shows.** In three audits of 0.3.0 on 8 saturated cores, a bystander waited 1.1 to 3.4 s, where 1 s is allowed. One was `audit/run --replicas 5 --tls --seed 6203`.
+**How it showed.** In three audits of 0.3.0 on 8 saturated cores, a bystander waited 1.1 to 3.4 s, where 1 s is allowed. One was `audit/run --replicas 5 --tls --seed 6203`.
 
-**Cause.** Unknown. The request was logged within 0.15 s, so the delay was on the answer's way back. Two of the three were over WebSocket, and
-[P13](bug-p13-bystander-not-read.md) was a missed wake-up of such a connection, but no audit has run since that fix.
+**Likely cause.** The audit's own clients. For each burst that they sent, they read one TLS record, and the binary one took one frame. Answers come in more pieces than that.
+With only the flood staged, up to 65 KB lay unread in the client's socket during the worst waits, which were 0.2 to 1.0 s. No staging passed 1 s,
+so [P13](bug-p13-bystander-not-read.md), which was fixed before them, may have had a part in the original waits.
 
-**Tried.** Nothing yet. It has no test in CI: it showed only in some audits, each of 20 minutes.
+**Fix.** The clients take all that has come before they send again. The check, its limit and the workload are unchanged. In one staging since, on a less busy machine,
+the worst waits were 0.2 to 0.4 s, with at most 10 KB unread. No whole audit has run since.
+
+**Test.** `audit/test_clients.py`.
