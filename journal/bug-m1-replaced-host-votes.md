@@ -20,7 +20,7 @@ comes from the log. A process that is elsewhere is told so in the answer to its 
 
 | Case | Now |
 | --- | --- |
-| Clusters of 0.3.0 or older, whose moves were usually never logged | Their rolls are not `binding`. Addresses are found as before, until the first new leader logs them |
+| Clusters of 0.3.0 or older, whose moves were usually never logged | Their rolls are not `binding`. Where such a roll and the file differ, greetings decide, until the first new leader logs the addresses |
 | A majority replaced by empty hosts, with a forced survivor | A forced node searches by its file and by greetings |
 | A whole group that moves with its disks | So does a node whose own log has it elsewhere |
 
@@ -28,7 +28,13 @@ What a search finds counts only in an election by all members. The winner logs t
 once all hold that entry. Logging each admission's incarnation would not need addresses at all, but it changes the ballot and
 would let the old host displace the new one, safely, at every boot.
 
-**Tests.** `MembersTest` in the simulator.
+**After an upgrade.** A model that tested the fix brought the old host back. A member that still ran 0.3.0 had taken a snapshot after the new leader's
+roll, and so dropped `binding`. Once upgraded it believed the old host's greeting, and when it was elected it logged that address. Now a follower says when its roll is
+not binding, and the leader logs the roll again. In case it is elected first, no greeting outweighs a roll that the file agrees with. Logging the roll at every
+follower's restart would need no field, but would make `members` fail with "the members have changed".
+
+**Tests.** `MembersTest` in the simulator. For the upgrade, `aMemberWhoseSnapshotAnOlderReleaseWroteRefusesAReplacedHostDespiteAnOldFile` and the next.
 
 **Cost.** A replacement counts only after `members`. A voter that restarts during an election does not repeat its vote in that term. Rolls and
 snapshots have one more field, which older releases ignore. An old host is refused only once a leader of this release has been elected.
+A host that was replaced under 0.3.0 must be in the others' files before they are upgraded, as the manual always said; if not, run `members`.

@@ -6,9 +6,10 @@ Found by a model that tested the fix of [M1](bug-m1-replaced-host-votes.md). 0.3
 
 **Cause.** After reboots an election needs all members. The survivors dialled only the logged address, and only a leader could log another.
 
-**Fix.** A node with no leader, which is asked for a pre-vote by an empty process under the name of a member that it cannot reach, dials that process instead for 4 s.
-Its vote counts only among all, as one that has lost data, and the winner logs the address. Between such turns the logged address is dialled again.
+**Fix.** If the group has had no leader for 5 s, `members` names the replacement to each survivor that dials its name elsewhere and hears nothing there. The survivor
+dials the replacement for 10 s. Its vote counts only among all, and the winner logs the address.
 
-**Options.** Following the node's own file, or any greeting, would let a replaced host with an old disk stand in for its replacement and pass for having lost nothing.
+**Options.** The first fix let any empty process with a silent member's name stand in by itself. That lost orders: see [M14](bug-m14-wiped-old-host-stands-in.md).
 
-**Tests.** `MembersTest.afterAPowerCutAnEmptyReplacementCompletesTheElectionByAll` and `butAReplacedHostThatHasItsDiskDoesNot`.
+**Tests.** `MembersTest.afterAPowerCutAnEmptyReplacementCompletesTheElectionByAll` and `butAReplacedHostThatHasItsDiskDoesNot`;
+`MaintenanceTest.aDeadMemberIsReplacedUnderANewNameAndAnotherAfterAPowerCut`.

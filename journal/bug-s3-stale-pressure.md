@@ -8,7 +8,8 @@ model showed the other half: a fresh leader reopened a full venue while matching
 **Cause.** A publisher kept what its receiver had last said, across terms, and began with "no pressure". The valve logged either at once.
 
 **Fix.** A pressure is unknown from the start of a term until the first tail. Meanwhile the valve may raise the logged level, on what it does know, but
-never lowers it. Resetting it to "none", the suggested fix, is the second half of the bug.
+never lowers it below the level that it found. Resetting it to "none", the suggested fix, is the second half of the bug. The first fix never lowered it at all, so a
+disk that was short for a moment closed the venue until the bus was back. A model that read the fix suspected that, and the simulator confirmed it.
 
 The room for refusals on full disks was also a figure of each node, so every new leader took another 16 MiB. The new leader of a full venue now starts with none.
 It gets it back when the disks have room and it has heard its receivers, or after a second, so that a venue which is full for another reason still refuses openly.

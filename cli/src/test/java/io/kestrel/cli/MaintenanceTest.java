@@ -72,6 +72,49 @@ class MaintenanceTest {
     }
 
     @Test
+    void aDeadMemberIsReplacedUnderANewNameAndAnotherAfterAPowerCut() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                SteadyTrading trading = new SteadyTrading(local);
+                Cluster cluster = local.open()) {
+            Path file = Cluster.fileIn(dir);
+            String third = cluster.config().node("matching-1-c").address().toString();
+            local.ok("stop matching-1-c");
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace("matching-1-c", "matching-1-d")
+                            .replace(third, "127.0.0.1:" + (local.port() + 70)));
+            local.run("members matching-1 --key-file " + local.keyFile("read watcher"))
+                    .failedWith(1, "admin key");
+            local.ok("members matching-1");
+            assertThat(members(local, "matching-1"))
+                    .extracting(Member::name)
+                    .containsExactly("matching-1-a", "matching-1-b", "matching-1-d");
+
+            for (Member member : members(local, "matching-1")) {
+                local.ok("stop " + member.name());
+                SharedScratchpad.delete(cluster.config().id(), member.name());
+            }
+            Address moved = new Address("127.0.0.1", local.port() + 71);
+            String first = cluster.config().node("matching-1-a").address().toString();
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace(first, moved.toString())
+                            .replace("data/matching-1-a", "data/elsewhere"));
+            List<String> survivors = List.of("matching-1-b", "matching-1-d");
+            survivors.forEach(name -> local.ok("start " + name));
+            local.awaitStatus(
+                    "both survivors",
+                    status -> survivors.stream()
+                            .allMatch(name -> status.node(name).replica() != null));
+            local.ok("members matching-1");
+            assertThat(members(local, "matching-1")).contains(new Member("matching-1-a", moved));
+            trading.verify();
+        }
+    }
+
+    @Test
     void aGroupThatCannotProveItsLogsWaitsForAForcedAdmission() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("");
                 SteadyTrading trading = new SteadyTrading(local);

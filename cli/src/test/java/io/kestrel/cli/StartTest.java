@@ -80,4 +80,16 @@ class StartTest {
                     .contains("-XX:+AlwaysPreTouch");
         }
     }
+
+    @Test
+    void aNodeDoesNotInlineTheChecksThatCrashTheCompilerOfJava17() throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = Cluster.create(
+                        test.dir(), new Layout().port(test.port()).replicas(1))) {
+            assertThat(Class.forName("io.kestrel.state.Checks").getDeclaredMethods())
+                    .anyMatch(method -> method.getName().startsWith("pointerTo"));
+            assertThat(Jvm.nodeFlags(cluster.config(), cluster.config().node("oms-1-a")))
+                    .contains("-XX:CompileCommand=dontinline,io.kestrel.state.Checks::pointerTo*");
+        }
+    }
 }

@@ -9,7 +9,9 @@ import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The order-management leader's control of its input. It holds gateways' batches back while matching is behind, and
@@ -36,6 +38,9 @@ final class Valve {
     private final Host host;
     private final Proposer proposer;
     private final Pressures pressures;
+    /** For the venue and each matching group: the last level that took in every receiver, or that this leader found. */
+    private final Map<Integer, Pressure> lastKnown = new HashMap<>();
+
     private long term;
     private long ledNs;
     private long nextNs;
@@ -98,6 +103,7 @@ final class Valve {
         if (term != replica.term()) {
             term = replica.term();
             ledNs = nowNs;
+            lastKnown.clear();
             nextNs = nowNs;
             // An earlier leader may have used up the room for refusals.
             roomBytes = oms.pressure(0) == Pressure.FULL ? 0 : Long.MAX_VALUE;
@@ -126,7 +132,10 @@ final class Valve {
 
     /** What a new leader has not heard neither raises the logged level nor lowers it. */
     private void set(OmsMachine oms, int matching, Pressure least, boolean known) {
-        Pressure level = known ? least : least.worse(oms.pressure(matching));
+        if (known) {
+            lastKnown.put(matching, least);
+        }
+        Pressure level = least.worse(lastKnown.computeIfAbsent(matching, oms::pressure));
         if (oms.pressure(matching) != level) {
             platform.log("pressure on " + (matching == 0 ? "the venue" : "matching-" + matching) + " is now " + level);
             propose(new OmsCall.SetPressure(matching, level));

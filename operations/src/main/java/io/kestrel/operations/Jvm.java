@@ -87,6 +87,8 @@ public final class Jvm {
         // By default each node has compilers for the whole host, and they starve its loop as it warms up.
         flags.add("-XX:CICompilerCount=" + Math.max(2, Math.min(6, 2 * host.cores() / config.nodesBeside(node))));
         flags.add("-XX:CompileCommand=quiet");
+        // Java 17's C2 can crash where it inlines these, which run only with -ea: see journal/checked-state.md.
+        flags.add("-XX:CompileCommand=dontinline,io.kestrel.state.Checks::pointerTo*");
         // A limit that no method meets leaves these to the quick compiler, and the optimising one to the node's own
         // code.
         packagesOnlyPractised(node)

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +26,8 @@ import java.util.stream.Stream;
 /** Makes a group's committed members those of the cluster's file, one change at a time. */
 public final class Membership {
     private static final Duration CHANGE = Duration.ofSeconds(60);
-    private static final Duration INVITE = Duration.ofSeconds(5);
+    private static final Duration ELECTION = Duration.ofSeconds(5);
+    private static final Duration INVITE = Duration.ofSeconds(15);
     private static final Duration CATCH_UP = Duration.ofMinutes(30);
 
     private final Cluster cluster;
@@ -42,6 +44,7 @@ public final class Membership {
     public void reconcile(String group) throws IOException {
         List<Member> wanted = cluster.config().members(group);
         takeLeadershipFromLeavers(group);
+        nameReplacementsIfLeaderless(group);
         List<Member> logged = leaderOf(group).members();
         wanted.stream()
                 .filter(member -> !member.isNamedIn(logged))
@@ -146,6 +149,51 @@ public final class Membership {
         }
     }
 
+    /** After a power cut a group waits for all its members, so only a replacement can complete its election. */
+    private void nameReplacementsIfLeaderless(String group) throws IOException {
+        List<Member> wanted = cluster.config().members(group);
+        if (Await.until(ELECTION, () -> {
+            ClusterStatus status = cluster.status();
+            return wanted.stream()
+                    .allMatch(member -> waitingForAnother(status, group, member).isEmpty());
+        })) {
+            return;
+        }
+        for (Member member : wanted) {
+            if (!waitingForAnother(cluster.status(), group, member).isEmpty()) {
+                bringUp(cluster.process(member.name()));
+                progress.accept(group + " has no leader, so " + describe(List.of(member)) + " is to join its election");
+            }
+        }
+        Await.until(CHANGE, () -> {
+            ClusterStatus status = cluster.status();
+            for (Member member : wanted) {
+                for (String survivor : waitingForAnother(status, group, member)) {
+                    try {
+                        cluster.node(survivor).control(call -> new NodeMessage.Invite(call, member), INVITE);
+                    } catch (KestrelException e) {
+                        if (waitingForAnother(cluster.status(), group, member).contains(survivor)) {
+                            throw e;
+                        }
+                    }
+                }
+            }
+            return status.leader(group).isPresent();
+        });
+    }
+
+    /** The nodes that know no leader, and dial this member's name at another address. */
+    private static List<String> waitingForAnother(ClusterStatus status, String group, Member member) {
+        return status.group(group).stream()
+                .flatMap(node -> Stream.ofNullable(node.replica()))
+                .filter(node -> status.leader(group).isEmpty() && node.leader().isEmpty())
+                .filter(node -> !node.name().equals(member.name())
+                        && member.isNamedIn(node.members())
+                        && !node.members().contains(member))
+                .map(NodeStatus::name)
+                .toList();
+    }
+
     private void bringUp(NodeProcess process) throws IOException {
         String name = process.node().name();
         NodeState state = cluster.status().node(name);
@@ -171,6 +219,7 @@ public final class Membership {
         NodeProcess process = cluster.process(joiner.name());
         boolean runsHere = process.isRunning();
         long committed = leaderOf(group).commitIndex();
+        progress.accept("waiting for " + joiner.name() + " to catch up");
         boolean ready = Await.until(CATCH_UP, () -> {
             if (runsHere && !process.isRunning()) {
                 throw process.exited();
@@ -180,10 +229,7 @@ public final class Membership {
             if (leader.keepingUp().isEmpty() || leader.members().contains(joiner)) {
                 return true;
             }
-            try {
-                cluster.node(leader.name()).control(call -> new NodeMessage.Invite(call, joiner), INVITE);
-            } catch (KestrelException e) {
-                takeLeadershipFromLeavers(group);
+            if (!ask(group, leader, call -> new NodeMessage.Invite(call, joiner), INVITE)) {
                 return false;
             }
             NodeStatus own = cluster.status().node(joiner.name()).replica();
@@ -213,16 +259,25 @@ public final class Membership {
     private void change(String group, UnaryOperator<List<Member>> edit) throws IOException {
         NodeStatus leader = leaderOf(group);
         List<Member> members = edit.apply(leader.members());
-        try {
-            cluster.node(leader.name())
-                    .control(call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex()), CHANGE);
+        if (ask(group, leader, call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex()), CHANGE)) {
             progress.accept(group + " is now " + describe(members));
+        } else {
+            change(group, edit);
+        }
+    }
+
+    /** Returns false if the leader has been lost meanwhile. A refusal by one that still leads is final. */
+    private boolean ask(String group, NodeStatus leader, LongFunction<NodeMessage.Control> request, Duration timeout)
+            throws IOException {
+        try {
+            cluster.node(leader.name()).control(request, timeout);
+            return true;
         } catch (KestrelException e) {
             takeLeadershipFromLeavers(group);
             if (leaderOf(group).term() == leader.term()) {
                 throw e;
             }
-            change(group, edit);
+            return false;
         }
     }
 

@@ -194,7 +194,8 @@ public sealed interface NodeMessage {
 
     /**
      * Has a leader send its log to a node that is not yet a member, and admit it, for the next ten seconds. It counts
-     * for nothing meanwhile. The leader's status names it once it is keeping up.
+     * for nothing meanwhile. The leader's status names it once it is keeping up. A node with no leader instead
+     * dials it for that long in the place of the silent member of that name, for an election by all.
      */
     @Tag(55)
     record Invite(long call, Member joiner) implements Control {}

@@ -2,6 +2,7 @@ package io.kestrel.replication;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ final class Agreement {
         static final Confirmed NONE = new Confirmed(0, 0);
     }
 
+    private final String name;
     private final Membership membership;
     private final NavigableMap<Long, Long> own = new TreeMap<>();
     private final NavigableMap<Long, Map<String, Long>> others = new TreeMap<>();
@@ -25,7 +27,8 @@ final class Agreement {
     private long disputedIndex;
     private long contradictedIndex;
 
-    Agreement(Membership membership) {
+    Agreement(String name, Membership membership) {
+        this.name = name;
         this.membership = membership;
     }
 
@@ -85,16 +88,24 @@ final class Agreement {
         if (digest == null) {
             return;
         }
-        var theirs = others.getOrDefault(index, Map.of()).values();
+        // A node that is only invited may have copied its state from the very member that is wrong.
+        List<Long> theirs = others.getOrDefault(index, Map.of()).entrySet().stream()
+                .filter(other -> isMember(other.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
         int equal = Collections.frequency(theirs, digest);
         if (equal < theirs.size()) {
             disputedIndex = Math.max(disputedIndex, index);
         }
-        if (1 + equal >= membership.majority()) {
+        if ((isMember(name) ? 1 : 0) + equal >= membership.majority()) {
             confirm(new Confirmed(index, digest));
         } else if (theirs.stream().anyMatch(other -> Collections.frequency(theirs, other) >= membership.majority())) {
             contradictedIndex = index;
         }
+    }
+
+    private boolean isMember(String node) {
+        return membership.placeOf(node) >= 0;
     }
 
     private void confirm(Confirmed next) {

@@ -84,7 +84,8 @@ final class Candidacy {
                 applier.appliedIndex(),
                 applier.backlogNs(),
                 history.store.worstRecentSyncNs(platform.nanoTime()),
-                ownDiskPressure());
+                ownDiskPressure(),
+                !history.membership.isBinding() && !installer.isBusy());
     }
 
     Pressure ownDiskPressure() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends entries, replicates them, and commits those that a majority of admitted members has synced. */
 final class Leader implements Role {
-    private static final long INVITATION_NS = 10_000_000_000L;
+    static final long INVITATION_NS = 10_000_000_000L;
 
     private record Confirmation(long round, long index, Runnable action) {}
 
@@ -232,6 +232,10 @@ final class Leader implements Role {
         Progress follower = find(from);
         if (follower != null && news instanceof PeerMessage.Fitness fitness) {
             follower.fitness = fitness;
+            if (fitness.unbound() && fitness.appliedIndex() >= history.membership.changedAt()) {
+                // It has had this roll, and lost part of it to a snapshot before its upgrade.
+                appendMembers(history.membership.current());
+            }
         } else if (follower != null && news instanceof PeerMessage.Reach reach) {
             follower.reach = reach;
             follower.reachNs = platform.nanoTime();
@@ -295,8 +299,11 @@ final class Leader implements Role {
                 history.membership.current().stream().map(Member::name).collect(Collectors.toSet());
         Set<String> after = members.stream().map(Member::name).collect(Collectors.toSet());
         long kept = after.stream().filter(before::contains).count();
+        Stream<Progress> joining = Stream.ofNullable(invitation)
+                .filter(invited -> members.contains(invited.joiner))
+                .map(Invitation::progress);
         long healthy = 1
-                + followers.stream()
+                + Stream.concat(followers.stream(), joining)
                         .filter(follower -> after.contains(follower.name) && succession.isHealthy(follower))
                         .count();
         if (change.seenIndex() != 0 && history.membership.changedAt() > change.seenIndex()) {

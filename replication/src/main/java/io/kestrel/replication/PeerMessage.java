@@ -115,10 +115,16 @@ public sealed interface PeerMessage {
      *
      * @param backlogNs about how long the rest of its log would take to apply
      * @param syncNs how long its syncs have been taking
+     * @param unbound its roll is not binding, as after a snapshot that an older release wrote
      */
     @Tag(16)
-    record Fitness(long appliedIndex, long backlogNs, long syncNs, Pressure disk) implements PeerMessage {
-        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE);
+    record Fitness(
+            long appliedIndex,
+            long backlogNs,
+            long syncNs,
+            Pressure disk,
+            @Since(4) boolean unbound) implements PeerMessage {
+        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false);
     }
 
     /**

@@ -48,7 +48,7 @@ final class Peers {
     /** The configuration's addresses, corrected by what processes say of themselves. */
     private final Map<String, Address> hints = new HashMap<>();
 
-    /** Empty processes that are dialled for a while in the place of silent members. See {@link #tryInstead}. */
+    /** Processes that are dialled for a while in the place of silent members. See {@link #dialInstead}. */
     private final Map<String, Address> standIns = new HashMap<>();
 
     private long standInsEndNs;
@@ -65,7 +65,6 @@ final class Peers {
         this.membership = membership;
         this.key = key;
         this.listener = listener;
-        this.standInsEndNs = platform.nanoTime() - settings.stuckDiskNs();
         settings.members().forEach(member -> hints.put(member.name(), member.address()));
         this.self = new Member(settings.name(), requireNonNull(hints.get(settings.name())));
     }
@@ -115,38 +114,36 @@ final class Peers {
     void follow(boolean forced) {
         if (dialled != membership.current() || forced != wasForced) {
             wasForced = forced;
-            redraw(forced || !membership.isBinding() || membership.rivalOf(self).isPresent());
+            redraw(forced || membership.rivalOf(self).isPresent());
         }
     }
 
     /**
-     * A group that waits for all its members may have had a dead one replaced, and has no leader that could log that. So
-     * an empty process with a silent member's name is dialled in its place, by turns, and counts only among all.
+     * A group that waits for all its members has no leader that could log a dead one's replacement. So the operator names
+     * that here, and it counts only among all. Nothing else may: a host that was itself replaced looks just the same.
+     * Returns why not, or empty.
      */
-    void tryInstead(Member empty) {
-        long nowNs = platform.nanoTime();
-        if (link(empty.name()) != null || standIns.containsKey(empty.name())) {
-            return;
+    String dialInstead(Member replacement) {
+        String name = replacement.name();
+        if (membership.rivalOf(replacement).isEmpty() || name.equals(self.name())) {
+            return self.name() + " is not the leader";
+        } else if (link(name) != null && !located.contains(replacement)) {
+            return self.name() + " still hears the " + name + " that is to be replaced; stop that first";
         }
-        if (standIns.isEmpty()) {
-            if (nowNs - standInsEndNs < settings.stuckDiskNs() / 2) {
-                return;
-            }
-            standInsEndNs = nowNs + 2 * settings.stuckDiskNs();
-        }
-        standIns.put(empty.name(), empty.address());
+        standIns.put(name, replacement.address());
+        standInsEndNs = platform.nanoTime() + Leader.INVITATION_NS;
         dialled = List.of();
+        return "";
     }
 
     boolean hasStandIns() {
         return !standIns.isEmpty();
     }
 
-    /** Goes back to the log's addresses once there is a leader, or their turn has come. */
+    /** Goes back to the log's addresses once there is a leader, or the operator has stopped asking. */
     void reviewStandIns(boolean led, long nowNs) {
         if (led || nowNs - standInsEndNs >= 0) {
             standIns.clear();
-            standInsEndNs = nowNs;
             dialled = List.of();
         }
     }
@@ -214,12 +211,16 @@ final class Peers {
         return null;
     }
 
+    /** An older release's roll may be outdated, but no greeting outweighs it where the file says the same. */
+    private Member locate(Member logged, boolean searching) {
+        boolean inDoubt =
+                searching || (!membership.isBinding() && !settings.members().contains(logged));
+        return new Member(logged.name(), (inDoubt ? hints : standIns).getOrDefault(logged.name(), logged.address()));
+    }
+
     private void redraw(boolean searching) {
         dialled = membership.current();
-        located = dialled.stream()
-                .map(member -> new Member(
-                        member.name(), (searching ? hints : standIns).getOrDefault(member.name(), member.address())))
-                .toList();
+        located = dialled.stream().map(member -> locate(member, searching)).toList();
         List<Member> wanted = new ArrayList<>(located);
         if (invited != null && !invited.isNamedIn(located)) {
             wanted.add(invited);

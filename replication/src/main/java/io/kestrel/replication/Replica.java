@@ -61,7 +61,7 @@ public final class Replica implements Leadership {
         }
         log = store.log;
         history = new History(settings, store, snapshots, incarnation);
-        agreement = new Agreement(history.membership);
+        agreement = new Agreement(settings.name(), history.membership);
         peers = new Peers(platform, settings, history.membership, incarnation, key, new Dialled());
         applier = new Applier(platform, machine, history, agreement, peers::broadcast);
         applier.startFrom(snapshots.valid());
@@ -262,6 +262,8 @@ public final class Replica implements Leadership {
             return compactor.holdSnapshots() ? "" : name() + " is writing a snapshot";
         } else if (request instanceof NodeMessage.ForceAdmission) {
             return roles.force();
+        } else if (request instanceof NodeMessage.Invite invite && !hasLeader()) {
+            return peers.dialInstead(invite.joiner());
         } else if (!isLeading()) {
             return name() + " is not the leader";
         } else if (request instanceof NodeMessage.TransferLeadership transfer) {

@@ -44,6 +44,25 @@ final class SnapshotFile {
         }
     }
 
+    /** Durably makes this the valid snapshot of a node that is not running. */
+    static void write(Disk disk, Snapshot head, InputStream image) throws IOException {
+        Framer framer = new Framer(CHUNK_BYTES);
+        try (Disk.File file = disk.create(PARTIAL)) {
+            ByteBuffer first = framer.begin();
+            headOf(head).writeTo(first);
+            file.write(0, framer.end(first.position()));
+            byte[] chunk;
+            do {
+                chunk = image.readNBytes(CHUNK_BYTES);
+                framer.begin().put(chunk);
+                file.write(file.size(), framer.end(chunk.length));
+            } while (chunk.length > 0);
+            file.sync();
+        }
+        disk.rename(PARTIAL, VALID);
+        disk.syncFolder();
+    }
+
     /** The image is checked as it is read. */
     record Opened(Snapshot head, InputStream image) {}
 

@@ -103,10 +103,11 @@ final class Succession {
         }
     }
 
-    /** Whether it is admitted, live and has nearly all of the log. */
+    /** Whether it is admitted, live and has nearly all of the log. What the leader no longer keeps is not nearly all. */
     boolean isHealthy(Progress follower) {
         return follower.standing.admitted()
                 && platform.nanoTime() - follower.heardNs < timeoutNs
+                && follower.syncedIndex >= history.log.baseIndex()
                 && history.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
     }
 

@@ -4,7 +4,6 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.Scratchpad;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
@@ -64,22 +63,7 @@ public final class Transplant {
                 List.of(),
                 Agreement.Confirmed.NONE,
                 false);
-        InputStream image = edit.apply(source.image());
-        SnapshotFile.Framer framer = new SnapshotFile.Framer(SnapshotFile.CHUNK_BYTES);
-        try (Disk.File file = dataFolder.create(SnapshotFile.PARTIAL)) {
-            ByteBuffer first = framer.begin();
-            SnapshotFile.headOf(head).writeTo(first);
-            file.write(0, framer.end(first.position()));
-            byte[] chunk;
-            do {
-                chunk = image.readNBytes(SnapshotFile.CHUNK_BYTES);
-                framer.begin().put(chunk);
-                file.write(file.size(), framer.end(chunk.length));
-            } while (chunk.length > 0);
-            file.sync();
-        }
-        dataFolder.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
-        dataFolder.syncFolder();
+        SnapshotFile.write(dataFolder, head, edit.apply(source.image()));
         new Witness(pad).clear();
         StoreLoader.format(settings, dataFolder, pad);
     }

@@ -39,9 +39,6 @@ final class Voter {
         if (ask.pre()) {
             lastPreVote = new Question(candidate, link, ask, platform.nanoTime());
             Optional<Member> rival = history.membership.rivalOf(candidate).filter(member -> logOrder < 0);
-            if (rival.isPresent() && ask.lastIndex() == 0 && !roles.hasLeader()) {
-                peers.tryInstead(candidate);
-            }
             reply(link, ask, preVote(from, ask, logOrder), rival.stream().toList());
             return;
         }

@@ -53,6 +53,28 @@ class LongFetchTest {
                 replica -> scenario.world.network().linksOf(replica.host()).forEach(SimLink::reset));
     }
 
+    @Test
+    void theLeaderDoesNotCountOnAnAdmittedFollowerThatIsFetching() {
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        scenario.waitSeconds(1);
+        empty.host().crash();
+        scenario.waitSeconds(9);
+        scenario.trade(1_000);
+        scenario.snapshot(leader);
+        empty.host().disk().setSlow(true);
+        empty.host().start();
+        scenario.exchange.await(
+                "it fetches",
+                () -> empty.status()
+                        .filter(status -> status.waitingFor().startsWith("a snapshot"))
+                        .isPresent());
+        scenario.world.runFor(200 * World.MILLIS);
+
+        assertThat(scenario.statusOf(empty).waitingFor()).startsWith("a snapshot");
+        assertThat(scenario.statusOf(leader).keepingUp()).hasSize(2).doesNotContain(empty.name());
+    }
+
     /** The log is in memory, so the leader cannot keep it for as long as the fetch takes. */
     @Test
     void itEndsUnderALoadThatOutgrowsTheKeptLog() {

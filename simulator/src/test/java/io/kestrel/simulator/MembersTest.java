@@ -8,8 +8,13 @@ import io.kestrel.oms.OmsMachine;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.replication.DivergedException;
+import io.kestrel.replication.OlderSnapshot;
 import io.kestrel.simulator.Site.Machine;
+import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -127,9 +132,61 @@ class MembersTest {
         site.world.runFor(2 * World.SECONDS);
 
         Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+        site.world.runFor(10 * World.SECONDS);
+        assertThat(Stream.of(next, b, c)).as("before the operator names it").noneMatch(Machine::leads);
+
+        Stream.of(b, c).forEach(machine -> invite(machine, next));
 
         handOver(b, next, b, c);
         assertThat(b.status().members()).isEqualTo(rollOf(next, b, c));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butAReplacedHostWithAnEmptyDiskDoesNot(boolean filesAreOld) {
+        Machine next = replaceA();
+        if (!filesAreOld) {
+            Stream.of(b, c).forEach(machine -> machine.file = next.file);
+        }
+        Stream.of(b, c).forEach(this::snapshot);
+        a.host.disk().restore(SimDisk.Backup.EMPTY, "a new disk");
+        Stream.of(next, b, c).forEach(machine -> machine.host.cutPower());
+
+        Stream.of(a, b, c).forEach(Machine::start);
+        site.world.runFor(10 * World.SECONDS);
+
+        assertThat(Stream.of(a, b, c)).noneMatch(Machine::leads);
+        next.start();
+        handOver(b, next, b, c);
+    }
+
+    @Test
+    void aMemberWhoseSnapshotAnOlderReleaseWroteRefusesAReplacedHostDespiteAnOldFile() throws IOException {
+        Machine next = replaceA();
+        stopWithAnOlderSnapshot(c);
+        c.start();
+        site.world.runFor(World.SECONDS);
+
+        a.start();
+        site.world.runFor(World.SECONDS);
+
+        handOver(c, next, b, c);
+        assertThat(c.status().members()).contains(next.member);
+    }
+
+    @Test
+    void andIfItIsElectedFirstItGoesByItsFile() throws IOException {
+        Machine next = replaceA();
+        c.file = next.file;
+        stopWithAnOlderSnapshot(c);
+        next.host.crash();
+        stopWithAnOlderSnapshot(b);
+        b.file = next.file;
+
+        Stream.of(a, c, b).forEach(Machine::start);
+
+        handOver(c, b, c);
+        assertThat(c.status().members()).contains(next.member);
     }
 
     @Test
@@ -184,6 +241,41 @@ class MembersTest {
         Machine other = ofTheLeader ? a : b;
         handOver(c, other, c, d);
         change(c, other, c, d);
+    }
+
+    @Test
+    void anInvitedNodeJoinsBesideADeadMember() {
+        handOver(b, a, b, c);
+        a.host.crash();
+        Machine d = site.new Machine("d1", file("b1", "c1", "d1")).start();
+        invite(b, d);
+        site.world.runFor(3 * World.SECONDS);
+
+        change(b, a, b, c, d);
+        change(b, b, c, d);
+
+        handOver(d, b, c, d);
+    }
+
+    @Test
+    void anInvitedCopyOfADivergedLeaderOutvotesNobody() {
+        handOver(b, a, b, c);
+        a.host.crash();
+        Machine d = site.new Machine("d1", file("a1", "b1", "c1", "d1")).start();
+        invite(b, d);
+        site.await("d follows", () -> d.follows(b));
+        Stream.of(b, d).forEach(wrong -> {
+            wrong.node().machine().onCommand(OmsCall.CODEC.encode(new OmsCall.SetPressure(0, Pressure.FULL)), 0);
+            wrong.host.expectStops(DivergedException.class::isInstance);
+        });
+
+        b.node().onGrowth(site.file(List.of("a1", "b1", "c1"), "matching-1", "matching-2", "bus-1"));
+        site.world.runFor(3 * World.SECONDS);
+
+        assertThat(c.host.isRunning()).isTrue();
+        assertThat(b.leads()).isFalse();
+        a.start();
+        site.await("b stops", () -> !b.host.isRunning());
     }
 
     @Test
@@ -245,6 +337,27 @@ class MembersTest {
 
         assertThat(counts(b).omsGroups()).isEqualTo(2);
         assertThat(counts(b).matchingGroups()).isEqualTo(2);
+    }
+
+    private Machine replaceA() {
+        handOver(b, a, b, c);
+        a.host.crash();
+        Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+        change(b, b, c);
+        change(b, next, b, c);
+        site.await("the replacement follows", () -> next.follows(b) && c.follows(b));
+        return next;
+    }
+
+    private void snapshot(Machine machine) {
+        assertThat(machine.control(NodeMessage.TakeSnapshot::new)).isCompleted();
+        site.world.runFor(World.SECONDS);
+    }
+
+    private void stopWithAnOlderSnapshot(Machine machine) throws IOException {
+        snapshot(machine);
+        machine.host.crash();
+        OlderSnapshot.rewrite(machine.host.disk().root());
     }
 
     private static OmsCall.SetMemory counts(Machine machine) {

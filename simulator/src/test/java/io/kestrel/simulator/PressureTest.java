@@ -48,6 +48,20 @@ class PressureTest {
     }
 
     @Test
+    void aLeaderThatHasNotHeardTheBusTakesBackWhatItRaisedItself() {
+        scenario.group("bus-1").hosts().forEach(Host::crash);
+        scenario.handOver(second);
+        List<Replica> full = scenario.peersOf(second);
+        full.forEach(replica -> replica.host().disk().setNearlyFull(true));
+        scenario.awaitLog(second, VENUE_IS + "FULL");
+
+        full.forEach(replica -> replica.host().disk().setNearlyFull(false));
+
+        scenario.awaitLog(second, VENUE_IS + "NONE");
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aMemberThatANewLeaderHasNotHeardHasNoRoom() {
         List<Replica> full = scenario.peersOf(first);
         full.forEach(replica -> replica.host().disk().setNearlyFull(true));

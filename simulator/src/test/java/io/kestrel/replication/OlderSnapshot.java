@@ -1,0 +1,26 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Disk;
+import java.io.IOException;
+
+/** Takes from a stopped node's snapshot what release 0.3.0 would not have written of its roll. */
+public final class OlderSnapshot {
+    private OlderSnapshot() {}
+
+    public static void rewrite(Disk disk) throws IOException {
+        try (Disk.File file = disk.open(SnapshotFile.VALID)) {
+            SnapshotFile.Opened source = SnapshotFile.open(file);
+            Snapshot head = source.head();
+            Snapshot older = new Snapshot(
+                    head.owner(),
+                    head.id(),
+                    head.index(),
+                    head.term(),
+                    head.timeMs(),
+                    head.members(),
+                    head.confirmed(),
+                    false);
+            SnapshotFile.write(disk, older, source.image());
+        }
+    }
+}
