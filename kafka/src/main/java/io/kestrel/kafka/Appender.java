@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.header.Header;
@@ -52,7 +53,7 @@ final class Appender {
     private final Topics.Topic topic;
     private final Fence.Producer producer;
     private final Compression compression;
-    private final Header[] headers;
+    private final List<Header> headers;
     private final Listener listener;
     private final int mostBytes;
     private final ByteBuffer buffer;
@@ -62,6 +63,7 @@ final class Appender {
     private int sequence = Fence.ANCHOR_SEQUENCE + 1;
     private long heardNs;
     private long endOffset;
+    private long sentOffset;
 
     Appender(
             KafkaSettings settings,
@@ -75,9 +77,10 @@ final class Appender {
         this.topic = log.topic();
         this.producer = producer;
         this.compression = settings.compression();
-        this.headers = headers.toArray(Header[]::new);
+        this.headers = headers;
         this.heardNs = producer.markedNs();
         this.endOffset = endOffset;
+        this.sentOffset = endOffset;
         this.listener = listener;
         this.mostBytes = Math.min(MOST_BATCH_BYTES, topic.maxBatchBytes());
         this.batchBytes = Math.min(LEAST_BATCH_BYTES, mostBytes);
@@ -136,11 +139,18 @@ final class Appender {
             count++;
             messageBytes += value.remaining() - Entry.HEAD_BYTES;
             full = records.uncompressedBytesWritten() + 2 * RESERVE_BYTES > batchBytes;
-            records.append(timeMs, null, value, full || !entries.hasNext() ? headers : Record.EMPTY_HEADERS);
+            boolean last = full || !entries.hasNext();
+            records.append(timeMs, null, value, last ? headersAt(sentOffset) : Record.EMPTY_HEADERS);
+            sentOffset++;
         } while (!full && entries.hasNext());
         sequence = DefaultRecordBatch.incrementSequence(sequence, count);
         inFlight.addLast(new Batch(entries.position(), count, messageBytes, full, System.nanoTime()));
         link.send(BrokerLink.append(topic, records.build()));
+    }
+
+    private Header[] headersAt(long offset) {
+        return Stream.concat(Stream.of(BatchHeaders.at(offset)), headers.stream())
+                .toArray(Header[]::new);
     }
 
     private void onLanded(Batch batch, long offset) {

@@ -7,13 +7,26 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** The headers on a batch's last record: who published it, so that values never depend on who leads, and a repair's mark. */
+/**
+ * The headers on a batch's last record: who published it, so that values never depend on who leads, where it was meant to
+ * land, and a repair's mark.
+ */
 final class BatchHeaders {
     /** An operator has had the IDs before this message skipped. */
     static final Header SKIP = new RecordHeader("kestrel-skip", new byte[0]);
 
     private static final String KEY = "kestrel-epoch";
+    private static final String OFFSET = "kestrel-offset";
     private static final int BYTES = 2 * Long.BYTES;
+
+    /** What a batch's last record shows of how it came to be where it is. */
+    enum Origin {
+        /** A publisher put it there, knowing all that came before. No copy lies at its original's offset. */
+        PLACED,
+        /** It is by a release up to 0.3.0, or a copy of such a record. */
+        EARLIER_RELEASE,
+        UNKNOWN
+    }
 
     private BatchHeaders() {}
 
@@ -21,6 +34,19 @@ final class BatchHeaders {
     static boolean isSkip(ConsumerRecord<?, ?> record) {
         return record.headers().lastHeader(SKIP.key()) != null
                 || epochOf(record, "").filter(epoch -> epoch.generation() == 0).isPresent();
+    }
+
+    static Origin originOf(ConsumerRecord<?, ?> record) {
+        Header meant = record.headers().lastHeader(OFFSET);
+        if (meant == null) {
+            return epochOf(record, "").isPresent() ? Origin.EARLIER_RELEASE : Origin.UNKNOWN;
+        }
+        return meant.equals(at(record.offset())) ? Origin.PLACED : Origin.UNKNOWN;
+    }
+
+    static Header at(long offset) {
+        return new RecordHeader(
+                OFFSET, ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
     }
 
     static Header of(Epoch epoch) {

@@ -52,9 +52,18 @@ final class Continuity {
                     ? Optional.empty()
                     : fault(record, "goes on from other content than it has for ID " + afterId);
         }
-        return Generations.isStart(afterId) || BatchHeaders.isSkip(record)
+        return isSkipTo(entry, record)
                 ? Optional.empty()
                 : fault(record, "lacks IDs " + (before.id() + 1) + " to " + afterId);
+    }
+
+    /** Whether the record, which holds that entry, is the next after {@code before} in a topic without faults. */
+    static boolean follows(Position before, Entry entry, ConsumerRecord<?, ?> record) {
+        return entry.after().equals(before) || (entry.after().id() > before.id() && isSkipTo(entry, record));
+    }
+
+    private static boolean isSkipTo(Entry entry, ConsumerRecord<?, ?> record) {
+        return Generations.isStart(entry.after().id()) || BatchHeaders.isSkip(record);
     }
 
     private static Optional<String> fault(ConsumerRecord<?, ?> record, String what) {

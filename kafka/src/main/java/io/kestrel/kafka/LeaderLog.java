@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,15 @@ final class LeaderLog implements AutoCloseable {
     private static final int FOLLOW_WAIT_MS = 500;
     private static final int FOLLOW_BYTES = 1 << 20;
 
-    /** The committed records of one fetch, and where the next should start. */
-    record Page(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {}
+    /** The committed batches of one fetch, and where the next should start. */
+    record Page(List<Batch> batches, long nextOffset) {}
+
+    /** Its records from the offset that was asked for, of which there is at least one. */
+    record Batch(long producerId, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {}
 
     private final Topics.Topic topic;
     private final BrokerLink link;
+    private final Map<Long, Boolean> strangers = new HashMap<>();
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
     private boolean following;
 
@@ -119,6 +124,15 @@ final class LeaderLog implements AutoCloseable {
         return pageOf(fromOffset, (FetchResponse) answer);
     }
 
+    /** Whether a publisher wrote the batch at the stream's tail. Then no message before it has a later ID. */
+    boolean isVouchedFor(Batch batch) {
+        return switch (BatchHeaders.originOf(batch.records.get(batch.records.size() - 1))) {
+            case PLACED -> true;
+            case EARLIER_RELEASE -> !strangers.computeIfAbsent(batch.producerId, this::isStranger);
+            case UNKNOWN -> false;
+        };
+    }
+
     boolean isFollowing() {
         return following;
     }
@@ -128,12 +142,20 @@ final class LeaderLog implements AutoCloseable {
         link.close();
     }
 
+    /** Every publisher has had a marker. */
+    private boolean isStranger(long producerId) {
+        return producerId == RecordBatch.NO_PRODUCER_ID
+                || link.producersOf(topic).stream()
+                        .anyMatch(state -> state.producerId() == producerId
+                                && state.coordinatorEpoch().isEmpty());
+    }
+
     private Page pageOf(long fromOffset, FetchResponse answer) {
         FetchResponseData.PartitionData fetched = partitionOf(fromOffset, answer);
         List<FetchResponseData.AbortedTransaction> toCome =
                 new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
         Set<Long> aborting = new HashSet<>();
-        List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
+        List<Batch> batches = new ArrayList<>();
         long nextOffset = fromOffset;
         for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
             batch.ensureValid();
@@ -147,15 +169,19 @@ final class LeaderLog implements AutoCloseable {
             if (batch.isControlBatch()) {
                 aborting.remove(batch.producerId());
             } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
+                List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
                 for (Record record : batch) {
                     if (record.offset() >= fromOffset) {
                         records.add(asConsumed(record));
                     }
                 }
+                if (!records.isEmpty()) {
+                    batches.add(new Batch(batch.producerId(), records));
+                }
             }
             nextOffset = batch.nextOffset();
         }
-        return new Page(records, nextOffset);
+        return new Page(batches, nextOffset);
     }
 
     private ConsumerRecord<ByteBuffer, ByteBuffer> asConsumed(Record record) {

@@ -4,13 +4,12 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,13 +20,22 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Looks at chosen places of a topic, seeing only committed records. For one thread. */
+/**
+ * Looks at chosen places of a topic, seeing only committed records. For one thread.
+ *
+ * <p>A topic may also hold copies of its records, and records of other streams. Its <i>own</i> messages are those that a
+ * publisher {@linkplain LeaderLog#isVouchedFor vouches for}, and those that continue their chain. Their IDs rise with their
+ * offsets, so every search goes by them alone.
+ */
 final class Probe implements AutoCloseable {
     private static final int FIRST_WINDOW = 4;
     private static final int GUESSES_A_HALVING = 3;
 
     /** A topic's last message, who published it, and whether IDs were skipped just before it. */
     record Tail(Position position, Optional<Epoch> epoch, boolean afterGap) {}
+
+    /** One of the stream's own messages. */
+    record Own(Entry entry, ConsumerRecord<ByteBuffer, ByteBuffer> record) {}
 
     /** The high watermark, and the epoch of the broker that leads the partition. */
     record End(long offset, int leaderEpoch) {}
@@ -83,8 +91,8 @@ final class Probe implements AutoCloseable {
     }
 
     /**
-     * Where the first message with this ID or a later one is, or else the end. IDs rise with offsets and that is all:
-     * markers take offsets, and a repair skips IDs. So the differences in IDs are only guesses in a binary search.
+     * Where the first own message with this ID or a later one is, or else the end. Markers take offsets, and a repair skips
+     * IDs. So the differences in IDs are only guesses in a binary search.
      */
     long offsetOf(TopicPartition partition, long id) {
         return offsetOf(partition, id, stableOffset(partition));
@@ -95,12 +103,15 @@ final class Probe implements AutoCloseable {
         long low = startOffset(partition);
         long high = endOffset;
         long tailId = last(partition, high).map(tail -> tail.position().id()).orElse(0L);
-        long found = high;
+        if (id > tailId) {
+            return endOffset;
+        }
+        long fromOffset = low;
         long guess = high - 1 - (tailId - id);
-        // Every message before low has a lower ID, and the first from high on is at found.
-        for (int step = 1; id <= tailId && low < high; step++) {
+        // Of the messages that are vouched for, all before low have lower IDs, and none from high on has.
+        for (int step = 1; low < high; step++) {
             long offset = guess >= low && guess < high && step % GUESSES_A_HALVING != 0 ? guess : (low + high) >>> 1;
-            Entry next = first(partition, offset, high).orElse(null);
+            Entry next = firstOwn(partition, offset, high, false, 0).orElse(null);
             if (next == null) {
                 high = offset;
                 guess = -1;
@@ -110,14 +121,16 @@ final class Probe implements AutoCloseable {
             if (ahead == 0) {
                 return next.offset();
             } else if (ahead > 0) {
-                low = next.offset() + 1;
+                fromOffset = next.offset();
+                low = fromOffset + 1;
             } else {
-                found = next.offset();
                 high = offset;
             }
             guess = next.offset() + ahead;
         }
-        return found;
+        return firstOwn(partition, fromOffset, endOffset, true, id)
+                .map(Entry::offset)
+                .orElse(endOffset);
     }
 
     /** As {@link #last}, but an emptied topic is not mistaken for a new one. */
@@ -132,43 +145,85 @@ final class Probe implements AutoCloseable {
     }
 
     /**
-     * The last message before {@code endOffset}, having waited for every transaction before it to end. Markers and
-     * aborted records take up offsets too, so it looks back in growing windows.
+     * The last own message before {@code endOffset}, having waited for every transaction before it to end. Markers and
+     * other records take up offsets too, so it looks back in growing windows.
      */
     Optional<Tail> last(TopicPartition partition, long endOffset) {
         long startOffset = startOffset(partition);
-        for (long end = endOffset, window = FIRST_WINDOW; end > startOffset; end -= window, window *= 8) {
-            Deque<Tail> last = new ArrayDeque<>();
-            scan(partition, Math.max(startOffset, end - window), end, record -> {
-                Entry entry = Entry.decode(record);
-                if (entry != null) {
-                    last.clear();
-                    last.add(new Tail(
-                            entry.last(),
-                            BatchHeaders.epochOf(record, brokers.settings().cluster()),
-                            BatchHeaders.isSkip(record)));
-                }
+        var last = new AtomicReference<@Nullable Own>();
+        for (long from = endOffset, window = FIRST_WINDOW; last.get() == null && from > startOffset; window *= 8) {
+            from = Math.max(startOffset, endOffset - window);
+            scanOwn(partition, from, endOffset, from == startOffset, own -> {
+                last.set(own);
                 return true;
             });
-            if (!last.isEmpty()) {
-                return Optional.of(last.getLast());
-            }
         }
-        return Optional.empty();
+        return Optional.ofNullable(last.get())
+                .map(own -> new Tail(
+                        own.entry.last(),
+                        BatchHeaders.epochOf(own.record, brokers.settings().cluster()),
+                        BatchHeaders.isSkip(own.record)));
     }
 
-    /** Visits records until the visitor returns false. An empty page proves nothing; only the position does. */
+    /**
+     * Visits the own messages until the visitor returns false.
+     *
+     * @param firstIsOwn whether the range's first message is known to be one. If not, it starts at the first that is vouched for
+     */
+    void scanOwn(
+            TopicPartition partition, long fromOffset, long endOffset, boolean firstIsOwn, Predicate<Own> visitor) {
+        var last = new AtomicReference<@Nullable Position>();
+        scanBatches(partition, fromOffset, endOffset, batch -> {
+            boolean vouched = ask(partition, log -> log.isVouchedFor(batch));
+            return visit(batch, endOffset, record -> {
+                Entry entry = Entry.decode(record);
+                Position before = last.get();
+                if (entry == null
+                        || !(vouched || (before == null ? firstIsOwn : Continuity.follows(before, entry, record)))) {
+                    return true;
+                }
+                last.set(entry.last());
+                return visitor.test(new Own(entry, record));
+            });
+        });
+    }
+
+    /** Visits records until the visitor returns false. */
     void scan(
             TopicPartition partition,
             long fromOffset,
             long endOffset,
             Predicate<ConsumerRecord<ByteBuffer, ByteBuffer>> visitor) {
+        scanBatches(partition, fromOffset, endOffset, batch -> visit(batch, endOffset, visitor));
+    }
+
+    @Override
+    public void close() {
+        logs.values().forEach(LeaderLog::close);
+        logs.clear();
+    }
+
+    private Optional<Entry> firstOwn(
+            TopicPartition partition, long fromOffset, long endOffset, boolean firstIsOwn, long leastId) {
+        List<Entry> found = new ArrayList<>();
+        scanOwn(partition, fromOffset, endOffset, firstIsOwn, own -> {
+            if (own.entry.last().id() >= leastId) {
+                found.add(own.entry);
+            }
+            return found.isEmpty();
+        });
+        return found.stream().findFirst();
+    }
+
+    /** An empty page proves nothing; only the position does. */
+    private void scanBatches(
+            TopicPartition partition, long fromOffset, long endOffset, Predicate<LeaderLog.Batch> visitor) {
         long movedNs = System.nanoTime();
         for (long position = fromOffset; position < endOffset; ) {
             long asked = position;
             LeaderLog.Page page = ask(partition, log -> log.read(asked));
-            for (var record : page.records()) {
-                if (record.offset() >= endOffset || !visitor.test(record)) {
+            for (LeaderLog.Batch batch : page.batches()) {
+                if (!visitor.test(batch)) {
                     return;
                 }
             }
@@ -181,10 +236,14 @@ final class Probe implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        logs.values().forEach(LeaderLog::close);
-        logs.clear();
+    private static boolean visit(
+            LeaderLog.Batch batch, long endOffset, Predicate<ConsumerRecord<ByteBuffer, ByteBuffer>> visitor) {
+        for (var record : batch.records()) {
+            if (record.offset() >= endOffset || !visitor.test(record)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private long offset(TopicPartition partition, long timestamp, IsolationLevel isolation) {

@@ -142,7 +142,7 @@ final class TopicReader implements AutoCloseable {
         LeaderLog.Page page = reading.follow(nextOffset, wait.toMillis());
         if (page != null) {
             heardNs = askedNs;
-            fetched.addAll(page.records());
+            page.batches().forEach(batch -> fetched.addAll(batch.records()));
             nextOffset = page.nextOffset();
         }
     }
@@ -155,7 +155,9 @@ final class TopicReader implements AutoCloseable {
         for (int left = BLOCK_MESSAGES; left > 0 && !fetched.isEmpty(); left--) {
             var record = fetched.removeFirst();
             Entry entry = Entry.decode(record);
-            seenId = entry == null ? seenId : Math.max(seenId, entry.last().id());
+            if (entry != null && entry.last().id() <= chain.lastId()) {
+                seenId = Math.max(seenId, entry.last().id());
+            }
             if (entry == null || (last == null && entry.last().id() <= chain.lastId())) {
                 continue;
             }
@@ -174,7 +176,7 @@ final class TopicReader implements AutoCloseable {
                 break;
             }
         }
-        heldId = seenId;
+        heldId = last == null ? seenId : Math.max(seenId, last.last().id());
         if (first == null || last == null) {
             return null;
         }
@@ -186,7 +188,7 @@ final class TopicReader implements AutoCloseable {
         return block;
     }
 
-    /** The offsets may have shifted under us. The gap is real only if a fresh search ends at it too. */
+    /** The offsets may have shifted under us, or the record be a stranger's. The gap is real only if a fresh search ends at it too. */
     private void onGap(Probe probe, Entry next) {
         placed = false;
         if (next.offset() != gapOffset) {
@@ -194,6 +196,7 @@ final class TopicReader implements AutoCloseable {
             return;
         }
         gapEnd = next.after();
+        heldId = next.last().id();
         if (probe.last(partition, next.offset()).isPresent()) {
             throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
                     + next.after().id());

@@ -81,20 +81,19 @@ final class TopicWatch implements AutoCloseable {
     }
 
     /**
-     * An offset before which every ID is lower than this one, and which is the ID's own if a bounded read can tell. A repeat
-     * would mislead a search, so past the sound part it looks at every record.
+     * An offset before which every own message has a lower ID than this one, and which is the ID's if a bounded read can tell.
+     * A search could take a copy of an earlier release's record for its original, so past the sound part this reads them all.
      */
     long offsetBefore(long id) {
         if (mark.isPresent() && id <= mark.get().last.id()) {
             return probe.offsetOf(partition, id, mark.get().offset);
         }
-        var reached = new AtomicLong(
-                Math.max(probe.startOffset(partition), mark.map(Mark::offset).orElse(0L)));
+        var reached = new AtomicLong(mark.map(sound -> probe.offsetOf(partition, sound.last.id(), sound.offset))
+                .orElseGet(() -> probe.startOffset(partition)));
         var left = new AtomicInteger(RECORDS_A_ROUND);
-        probe.scan(partition, reached.get(), probe.stableOffset(partition), record -> {
-            reached.set(record.offset());
-            Entry entry = Entry.decode(record);
-            return (entry == null || entry.last().id() < id) && left.decrementAndGet() > 0;
+        probe.scanOwn(partition, reached.get(), probe.stableOffset(partition), true, own -> {
+            reached.set(own.entry().offset());
+            return own.entry().last().id() < id && left.decrementAndGet() > 0;
         });
         return reached.get();
     }

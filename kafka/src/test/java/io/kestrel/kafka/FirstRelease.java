@@ -3,9 +3,11 @@ package io.kestrel.kafka;
 import io.kestrel.protocol.Block;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.utils.Utils;
 
 /** Writes a topic as release 0.1.0 did: in transactions of Kafka's own producer. */
@@ -23,11 +25,17 @@ final class FirstRelease implements AutoCloseable {
 
     /** Leaves the transaction open, for the caller to end. */
     KafkaProducer<byte[], byte[]> send(Block block) {
+        return send(block, List.of());
+    }
+
+    /** The same, with these headers on every record. */
+    KafkaProducer<byte[], byte[]> send(Block block, List<Header> headers) {
         producer.beginTransaction();
         var entries = new Entry.Encoder();
         entries.add(block);
         while (entries.hasNext()) {
-            var unused = producer.send(new ProducerRecord<>(topic, 0, 1L, null, Utils.toArray(entries.next())));
+            var unused =
+                    producer.send(new ProducerRecord<>(topic, 0, 1L, null, Utils.toArray(entries.next()), headers));
         }
         producer.flush();
         return producer;

@@ -379,11 +379,6 @@ class KafkaBusTest extends KafkaScenario {
         assertThat(Brokers.await(admin.listTopics().names())).doesNotContain(settings.name("results-9"));
     }
 
-    private void expireOffsetOf(String consumer) {
-        Brokers.await(
-                admin.deleteConsumerGroups(List.of(settings.name(consumer))).all());
-    }
-
     private void assertPublishingIsRefused(String cause) {
         Leader leader = leader(1);
         await(() -> leader.failures.stream().anyMatch(failure -> failure.contains(cause)), leader.failures::toString);

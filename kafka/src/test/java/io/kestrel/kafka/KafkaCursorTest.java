@@ -116,23 +116,6 @@ class KafkaCursorTest extends KafkaScenario {
     }
 
     @Test
-    void aRepeatAtTheTailHidesLaterMessagesFromASearch() {
-        publishAndStop(1, 100);
-        Stranger.repeatFirst(kafka.bootstrap(), topic);
-        try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers)) {
-            TopicPartition partition = settings.partition(STREAM);
-            long found = probe.offsetOf(partition, 51);
-            long endOffset = probe.stableOffset(partition);
-
-            assertThatThrownBy(
-                            () -> assertThat(found).isLessThan(endOffset),
-                            "K12 no longer shows: unmark this, and take it out of the README")
-                    .isInstanceOf(AssertionError.class);
-        }
-    }
-
-    @Test
     void aStockConsumerThatIsRunningCanBeRetired() {
         publishAndStop(1, 10);
         register("risk");

@@ -120,6 +120,17 @@ abstract class KafkaScenario {
                 .all());
     }
 
+    long offsetOf(String consumer) {
+        var offsets = Brokers.await(
+                admin.listConsumerGroupOffsets(settings.name(consumer)).partitionsToOffsetAndMetadata());
+        return requireNonNull(offsets.get(settings.partition(STREAM))).offset();
+    }
+
+    void expireOffsetOf(String consumer) {
+        Brokers.await(
+                admin.deleteConsumerGroups(List.of(settings.name(consumer))).all());
+    }
+
     void assertTopicIsHistoryThrough(long id) {
         assertThat(StockConsumer.readAll(kafka.bootstrap(), topic)).isEqualTo(HISTORY.at(id));
     }

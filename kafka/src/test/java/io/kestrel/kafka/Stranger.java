@@ -26,6 +26,22 @@ public final class Stranger {
         }
     }
 
+    /** Writes the topic's first records again, with their headers. */
+    static void replay(String bootstrap, String topic, int count) {
+        try (var consumer = StockConsumer.open(bootstrap, Map.of());
+                var producer = open(bootstrap)) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            for (int left = count; left > 0; ) {
+                for (var record : consumer.poll(Duration.ofMinutes(1))) {
+                    if (left-- > 0) {
+                        var unused = producer.send(
+                                new ProducerRecord<byte[], byte[]>(topic, 0, null, record.value(), record.headers()));
+                    }
+                }
+            }
+        }
+    }
+
     /** Fences as a deposed leader would, and writes nothing. */
     public static void fence(KafkaSettings settings, String stream) {
         try (var brokers = new Brokers(settings);
