@@ -50,7 +50,7 @@ final class Conversation extends ApplicationAdapter {
     private final Stranded stranded;
     private final Farewell farewell;
     private final Arrival arrival;
-    /** Whether a restore or a forced admission has come since the reports that the session has covered, or may have lost it whole. */
+    /** Whether a restore or a forced admission has come since the reports that the session has covered. */
     private final boolean restored;
     /** Messages that are too many for one save. Reports wait behind them. */
     private final ArrayDeque<Runnable> chores = new ArrayDeque<>();
@@ -64,6 +64,8 @@ final class Conversation extends ApplicationAdapter {
     private long probedNs;
     private int credit;
     private boolean awaitsSnapshot;
+    /** After a restore, whether the trader may have had the next sequence numbers already, and so would never read their messages. */
+    private boolean mayBeAhead;
     /** The save that tells a successor of the latest snapshot. */
     private long snapshotSave;
 
@@ -74,7 +76,7 @@ final class Conversation extends ApplicationAdapter {
                 notebook, room, new ReportCursor(loggedOn.lastReport(), loggedOn.streamId()), this::resend);
         this.room = room;
         this.arrival = arrival;
-        this.restored = Eras.hasLeapt(store.isNew() ? 0 : store.reports().lastReport(), loggedOn.lastReport());
+        this.restored = Eras.hasLeapt(store.reports().lastReport(), loggedOn.lastReport());
         this.outbox = new Outbox(notebook);
         this.tickets = new Tickets(notebook, secret, store::unconfirmedMessages);
         if (restored || !store.handover.remembersAll()) {
@@ -90,7 +92,7 @@ final class Conversation extends ApplicationAdapter {
 
     void start(Engine started, long nowNs) {
         engine = started;
-        probedNs = nowNs;
+        probedNs = restored && !arrival.resets() ? nowNs - PROBE_NS : nowNs;
     }
 
     Engine engine() {
@@ -187,7 +189,7 @@ final class Conversation extends ApplicationAdapter {
                 store.answer(() -> send(stranded.rejectNext()));
             } else if (store.hasLeftover()) {
                 store.takeLeftover().ifPresent(engine()::sendAgain);
-            } else if (store.hasRoomForReports()) {
+            } else if (store.hasRoomForReports() && !mayBeAhead) {
                 chores.remove().run();
             } else {
                 break;
@@ -195,7 +197,7 @@ final class Conversation extends ApplicationAdapter {
         }
         long probeMessages = Math.min(PROBE_MESSAGES, room.forMessagesBytes() / ROOM_PER_PROBED_MESSAGE);
         boolean probeDue = nowNs - probedNs >= PROBE_NS || store.lastIndex() - probedIndex >= probeMessages;
-        if (store.isAllConfirmed()) {
+        if (store.isAllConfirmed() && !mayBeAhead) {
             probedNs = nowNs;
             probedIndex = store.lastIndex();
         } else if (probeDue && engine().isLoggedOn() && outbox.hasRoom(2L * HELD_BYTES)) {
@@ -242,6 +244,8 @@ final class Conversation extends ApplicationAdapter {
 
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
+        // Any session message but a Logout shows that the trader has taken the answer to its logon.
+        mayBeAhead &= engine().logoutSequence() != 0;
         switch (message.getHeader().getString(MsgType.FIELD)) {
             case MsgType.HEARTBEAT -> {
                 String answer = message.getOptionalString(TestReqID.FIELD).orElse("");
@@ -251,7 +255,8 @@ final class Conversation extends ApplicationAdapter {
             }
             case MsgType.LOGON -> {
                 if (restored) {
-                    onFirstLogonSinceRestore(message.getHeader().getInt(MsgSeqNum.FIELD));
+                    store.onRestore(message.getHeader().getInt(MsgSeqNum.FIELD));
+                    mayBeAhead = !arrival.resets();
                 }
                 if (message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
                     store.confirm(store.indexOf(message.getInt(NextExpectedMsgSeqNum.FIELD)) - 1);
@@ -264,13 +269,6 @@ final class Conversation extends ApplicationAdapter {
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         entry.onMessage(message);
-    }
-
-    private void onFirstLogonSinceRestore(int sequence) {
-        store.onRestore(sequence);
-        if (store.isNew() && sequence > 1) {
-            chores.add(() -> send(Replies.news(REPORTS_LOST, "The venue was restored to a time before this session.")));
-        }
     }
 
     /** A trader answers a test request only after every message before it. Returns the index of the last of those. */

@@ -6,6 +6,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.Since;
 import java.nio.charset.StandardCharsets;
@@ -87,7 +88,6 @@ final class SessionStore implements MessageStore {
     /** The indexes of the unconfirmed messages from before the last reset, in the order in which they were first sent. */
     private final ArrayDeque<Long> leftovers = new ArrayDeque<>();
 
-    private boolean isNew = true;
     private boolean answering;
     private long unconfirmedBytes;
     private long indexBase;
@@ -99,13 +99,16 @@ final class SessionStore implements MessageStore {
     private long lastReportAhead;
     private long localExecutions;
 
-    /** {@code fresh} is where reports start for an account that has never used FIX. */
+    /**
+     * {@code fresh} is where reports start for an account that has never used FIX. Once its numbers have leapt, a session
+     * without a checkpoint may be one that was lost, so it starts before the leap like any other that a restore has hit.
+     */
     SessionStore(Notebook notebook, SessionRoom room, ReportCursor fresh, Resender resender) {
         this.notebook = notebook;
         this.room = room;
         this.resender = resender;
-        this.reports = fresh;
-        this.lastReportAhead = fresh.lastReport() + REPORTS_AHEAD;
+        this.reports = Eras.hasLeapt(0, fresh.lastReport()) ? new ReportCursor(0, 0) : fresh;
+        this.lastReportAhead = reports.lastReport() + REPORTS_AHEAD;
         notebook.take(Notebook.Kind.CHECKPOINT, (number, bytes) -> restore(CODEC.decode(bytes)));
         confirmed = new Archive(
                 notebook,
@@ -127,11 +130,6 @@ final class SessionStore implements MessageStore {
 
     static String textOf(DirectBuffer message) {
         return message.getStringWithoutLengthUtf8(0, message.capacity());
-    }
-
-    /** Whether no checkpoint was found: the account has never used FIX, or its session has been lost. */
-    boolean isNew() {
-        return isNew;
     }
 
     ReportCursor reports() {
@@ -349,7 +347,6 @@ final class SessionStore implements MessageStore {
         if (saved.format != FORMAT) {
             throw new MalformedException("it is stored in format " + saved.format + "; upgrade this gateway");
         }
-        isNew = false;
         indexBase = saved.indexBase;
         nextSent = saved.nextSent;
         nextReceived = saved.nextReceived;

@@ -114,15 +114,49 @@ class ConversationTest {
     void aSessionThatARestoreHasLostAltogetherEntersNoCopy() throws Exception {
         firm.lastReport = Generations.start(2);
         firm.nextSequence = 3;
-        assertAre(firm.logOn("").read("2B"), "35=2 7=1", "35=B");
+        assertAre(firm.logOn("").read("2"), "35=2 7=1");
         firm.nextSequence = 1;
-        assertAre(firm.buy("11=a").read("8"), "11=a 150=8");
+        assertAre(firm.buy("11=a").send("0", "").read("8B"), "11=a 150=8", "35=B");
         firm.confirmAll();
 
         firm.logOn(RESET).read("");
         assertAre(firm.buy("97=Y 11=b").read("8"), "11=b 150=8");
         assertAre(firm.buy("11=c").read("8"));
         assertThat(firm.submitted).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"52=20200101-00:00:00", "789=9000"})
+    void aRefusedLogonDoesNotMakeALostSessionForgetTheRestore(String fault) throws Exception {
+        firm.lastReport = Generations.start(2);
+        firm.nextSequence = 9;
+        assertAre(firm.logOn(fault).read("A5B"), "35=5");
+
+        var asked = firm.logOn("").read("2");
+        firm.nextSequence = Integer.parseInt(asked.get(0).getOrDefault(7, ""));
+        assertAre(firm.buy("11=a").send("0", "").read("8B"), "11=a 150=8", "35=B");
+        assertThat(firm.submitted).isEmpty();
+    }
+
+    @Test
+    void aLostSessionThatResetsIsToldOnce() throws Exception {
+        firm.lastReport = Generations.start(2);
+        assertAre(firm.logOn(RESET).read("B"), "35=B");
+        firm.confirmAll();
+        assertAre(firm.logOn(RESET).read("B"));
+    }
+
+    /** A stock engine logs out on a number that is too low, and tries again until the venue's has caught up. */
+    @Test
+    void theNewsOfARestoreTakesNoNumberThatTheFirmMayHaveHadAlready() throws Exception {
+        firm.logOn(RESET).read("");
+        firm.lastReport = Generations.start(2);
+        assertAre(firm.logOn("").read("B"));
+        assertAre(firm.send("5", "58=too-low").read("B"));
+
+        var probes = firm.logOn("").read("1B");
+        assertAre(probes, "35=1");
+        assertAre(firm.send("0", "112=" + probes.get(0).get(112)).read("B"), "35=B");
     }
 
     @Test

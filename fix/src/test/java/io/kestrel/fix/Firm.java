@@ -3,6 +3,7 @@ package io.kestrel.fix;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.gateway.session.FixedListings;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
@@ -53,7 +54,15 @@ final class Firm implements AutoCloseable {
         lastRequest = loggedOn.lastRequest();
         othersRequests = 0;
         opened.start(new Engine(logon, 1, SessionClock.ofSystem(), opened.store, opened, opened.outbox), nowNs);
+        boolean lost = Eras.hasLeapt(opened.store.reports().lastReport(), lastReport);
+        if (lost) {
+            opened.onReportsLost();
+        }
         opened.receive(logon);
+        if (lost) {
+            opened.onSnapshot(
+                    new TraderMessage.Snapshot(lastRequest, lastReport, 0, List.of(), List.of(), false, List.of()));
+        }
         conversation = opened;
         return this;
     }
@@ -129,7 +138,9 @@ final class Firm implements AutoCloseable {
 
     private String message(String type, String fields) {
         Message message = Engine.sessionMessage(type, TO_FIRM, nextSequence++);
-        fields(fields).forEach((tag, value) -> (tag == 97 ? message.getHeader() : message).setString(tag, value));
+        fields(fields)
+                .forEach(
+                        (tag, value) -> (tag == 97 || tag == 52 ? message.getHeader() : message).setString(tag, value));
         if ("DFGq".contains(type)) {
             message.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
         }

@@ -87,8 +87,7 @@ final class Delivery {
         if (number <= sentReport) {
             return true;
         }
-        // Before a leap, the same numbers may stand for other reports than the trader has had.
-        if (number > sentReport + 1 || Eras.hasLeapt(sentReport, latestReport)) {
+        if (number > sentReport + 1) {
             onNotFound();
             return false;
         }
@@ -106,6 +105,12 @@ final class Delivery {
         if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
             resumeAfter(sentReport, 0);
         } else {
+            sendSnapshot();
+        }
+    }
+
+    private void sendSnapshot() {
+        if (!closed) {
             port.send(new TraderMessage.ReportsLost(sentReport));
             new SnapshotSender(session, port, this).start();
         }
@@ -179,7 +184,11 @@ final class Delivery {
 
     private void catchUp() {
         live = sentReport >= latestReport;
-        if (!live) {
+        if (Eras.hasLeapt(sentReport, latestReport)) {
+            // Before a leap, the same numbers may stand for other reports than the trader has had. Later, so that the
+            // port has answered the logon.
+            sessions.timers().at(sessions.platform.nanoTime(), this::sendSnapshot);
+        } else if (!live) {
             group.catchUp.add(this);
         }
     }
