@@ -77,7 +77,10 @@ final class Notebooks {
         if (accounts.get(slot, Accounts.SESSION) == 0 || accounts.detail(slot, Accounts.TOKEN) != token) {
             return "the session has ended";
         }
-        boolean numbered = save != 0 && venue.hasRules4();
+        boolean numbered = venue.hasRules4();
+        if (numbered && save == 0) {
+            return "a save without a number may be a late copy; upgrade this gateway";
+        }
         if (numbered && save <= lastSaves.get(lastSaves.find(slot, 0), 0)) {
             return "";
         }

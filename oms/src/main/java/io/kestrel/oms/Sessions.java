@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Outcome;
@@ -30,6 +31,12 @@ final class Sessions {
     /** By slot: that session's start in the log's time. */
     private final LongArray loginTimesMs;
 
+    /**
+     * By slot: if the latest client was let in after a restore without taking over, the stream ID that it had from before.
+     * Otherwise zero.
+     */
+    private final LongArray idsBeforeRestore;
+
     Sessions(OmsState state, MatchingLink matching, Reporter reporter) {
         this.state = state;
         accounts = state.accounts;
@@ -41,6 +48,7 @@ final class Sessions {
         leases = new Leases(state.memory, this::onGatewayLost);
         loginReportIds = state.sinceRules4.array(0);
         loginTimesMs = state.sinceRules4.array(0);
+        idsBeforeRestore = state.sinceRules4.array(0);
     }
 
     /** See {@link MatchingLink#cancelWork}. */
@@ -129,6 +137,9 @@ final class Sessions {
         if (isSameClient(login.token, latest)) {
             return login.token > latest ? Outcome.ACCEPTED : Outcome.FENCED;
         }
+        if (!wasOusted && hadTakenOverBeforeRestore(slot, login)) {
+            return Outcome.ACCEPTED;
+        }
         // A gateway may repeat the very login that has since been ousted, with its right to take over.
         if ((login.options & Submission.TAKE_OVER) == 0 || (wasOusted && login.token <= ousted)) {
             return Outcome.FENCED;
@@ -152,6 +163,18 @@ final class Sessions {
         return login.streamId != 0 && FoldedNumbers.unfold(login.streamId, latestId) < latestId;
     }
 
+    /** Of two clients that a restore has left to themselves, the one that had got further had ousted the other. */
+    private boolean hadTakenOverBeforeRestore(int slot, Submission login) {
+        long latestsId = slot < idsBeforeRestore.length() ? idsBeforeRestore.get(slot) : 0;
+        return latestsId != 0 && idBeforeRestore(login) > latestsId;
+    }
+
+    /** Zero for a client that takes over, or has followed the stream since. */
+    private long idBeforeRestore(Submission login) {
+        long id = FoldedNumbers.unfold(login.streamId, reporter.lastId());
+        return (login.options & Submission.TAKE_OVER) == 0 && Eras.hasLeapt(id, reporter.lastId()) ? id : 0;
+    }
+
     /** Zero if the latest login came before the fourth rules. */
     private long loginReportId(int slot) {
         return slot < loginReportIds.length() ? loginReportIds.get(slot) : 0;
@@ -171,6 +194,11 @@ final class Sessions {
             loginReportIds.set(slot, reporter.lastId() + 1);
             loginTimesMs.grow(slot + 1);
             loginTimesMs.set(slot, leases.logTimeMs());
+            if (accounts.has(slot, Accounts.RESTORED)
+                    || !isSameClient(login.token, accounts.detail(slot, Accounts.TOKEN))) {
+                idsBeforeRestore.grow(slot + 1);
+                idsBeforeRestore.set(slot, idBeforeRestore(login));
+            }
         }
         long session = accounts.detail(slot, Accounts.LOGINS) + 1;
         long latest = accounts.detail(slot, Accounts.TOKEN);

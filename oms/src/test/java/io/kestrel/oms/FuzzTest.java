@@ -122,7 +122,7 @@ class FuzzTest {
                 new OmsCall.Tick(),
                 new OmsCall.SetMemory(c, edge(random), a),
                 new OmsCall.GetCapacities(),
-                new OmsCall.StoreNotes(a, c, List.of(new Note(c, new UnsafeBuffer(new byte[random.nextInt(100)])))),
+                new OmsCall.StoreNotes(a, c, List.of(new Note(c, new UnsafeBuffer(new byte[random.nextInt(100)]))), c),
                 new OmsCall.GetNotes(a, c),
                 new OmsCall.GetVenue(),
                 new OmsCall.GetInstruments(a),

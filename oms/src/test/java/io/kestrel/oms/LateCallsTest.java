@@ -145,12 +145,23 @@ class LateCallsTest {
     @Test
     void aCopyOfAnOlderGatewaysSaveUndoesNothing() {
         oms.submit(batch -> Submission.login(batch, 1, 1, 1, 7, 0));
-        for (int content : new int[] {8, 9, 8}) {
-            oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, 1, noteOf(content)));
-        }
-        List<Note> stored = notes();
+        save(1, 9);
 
-        KnownBug.expectFailure("O2", () -> assertThat(stored).isEqualTo(noteOf(9)));
+        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, 1, noteOf(8))))
+                .asString()
+                .contains("upgrade this gateway");
+        assertThat(notes()).isEqualTo(noteOf(9));
+    }
+
+    @Test
+    void anOlderGatewaySavesUntilTheFourthRulesStart() {
+        TestOms old = Exchange.underRules(3, 1, 1, 3).groupOf(1);
+        old.submit(batch -> Submission.login(batch, 1, 1, 1, 7, 0));
+        OmsCall save = new OmsCall.StoreNotes(1, 1, noteOf(8));
+        assertThat(old.command(TestOms.NODE, save)).isInstanceOf(OmsReply.NotesStored.class);
+        old.apply(new OmsChange.SetRules(4));
+
+        assertThat(old.command(TestOms.NODE, save)).isInstanceOf(OmsReply.Failed.class);
     }
 
     private void save(long token, int number) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -26,6 +27,8 @@ class SessionsTest {
     private static final long ANN = 1L << Submission.ATTEMPT_BITS;
     private static final long BOB = -2L << Submission.ATTEMPT_BITS;
     private static final long GATEWAY = 77;
+
+    private long saves;
 
     private final Exchange exchange = new Exchange(1, 2, 3);
     private final TestOms oms = exchange.groupOf(1);
@@ -108,6 +111,24 @@ class SessionsTest {
         assertThat(resume(dave + 2, davesId).session).isEqualTo(4);
     }
 
+    @Test
+    void aTakeOverThatARestoreHasLostStandsWhoeverReturnsFirst() {
+        long carol = 3L << Submission.ATTEMPT_BITS;
+        login(ANN + 1, TAKE_OVER);
+        long annsId = oms.venue().lastReportId();
+        oms.machine.startGeneration(2);
+        oms.leapReportsTo(Generations.start(2));
+
+        assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
+        assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
+        assertThat(resume(BOB + 2, annsId + 9).session).isEqualTo(4);
+        assertThat(resume(ANN + 4, oms.venue().lastReportId()).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
+
+        login(ANN + 5, TAKE_OVER);
+        assertThat(resume(carol + 3, annsId + 20).outcome).isEqualTo(Outcome.FENCED);
+    }
+
     private Report resume(long token, long streamId) {
         oms.submit(batch -> Submission.login(batch, 1, token, 1, GATEWAY, 0, 0, 0, streamId, 0));
         return oms.reports().get(0);
@@ -117,11 +138,11 @@ class SessionsTest {
     void onlyTheLiveSessionStoresNotes() {
         List<Note> notes = List.of(new Note(5, new UnsafeBuffer(new byte[] {1, 2, 3})));
         login(ANN + 1, 0);
-        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
+        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes, 1)))
                 .isInstanceOf(OmsReply.NotesStored.class);
         login(ANN + 2, 0);
 
-        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes)))
+        assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, ANN + 1, notes, 2)))
                 .isInstanceOf(OmsReply.Failed.class);
         assertThat(oms.query(new OmsCall.GetNotes(1, 0), OmsReply.Notes.class).notes())
                 .isEqualTo(notes);
@@ -145,7 +166,7 @@ class SessionsTest {
 
     private OmsReply store(int account, long key, int bytes) {
         List<Note> notes = List.of(new Note(key, new UnsafeBuffer(new byte[bytes])));
-        return oms.command(TestOms.NODE, new OmsCall.StoreNotes(account, ANN + 1, notes));
+        return oms.command(TestOms.NODE, new OmsCall.StoreNotes(account, ANN + 1, notes, ++saves));
     }
 
     @Test

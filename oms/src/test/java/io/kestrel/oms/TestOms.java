@@ -86,6 +86,12 @@ final class TestOms {
         return TestStream.decode(block, in -> new Report().read(in));
     }
 
+    /** As a restore does. */
+    void leapReportsTo(long id) {
+        stream(Streams.reports(group)).restartAfter(id);
+        reportsRead = id;
+    }
+
     List<Trade> trades() {
         return TestStream.decode(stream(Streams.trades(group)).all(), in -> new Trade().read(in));
     }

@@ -67,7 +67,11 @@ final class TestStream implements Outbox {
     }
 
     void clear() {
-        trimmedId = lastId();
+        restartAfter(lastId());
+    }
+
+    void restartAfter(long id) {
+        trimmedId = id;
         bytes.clear();
         ends.clear();
     }

@@ -63,7 +63,7 @@ public sealed interface OmsCall {
     /**
      * From a gateway: stores all of the notes or none, if the session of this token is live.
      *
-     * @param save rises with each of the session's saves. One that is not above the last does nothing. Zero is not checked
+     * @param save rises with each of the session's saves. One that is not above the last does nothing. From rules 4 on, zero is refused
      */
     @Tag(4)
     record StoreNotes(
