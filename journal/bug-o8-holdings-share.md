@@ -4,14 +4,14 @@ Found by a model that rested buys on 150 instruments, with a capacity of 100, an
 
 **Cause.** An order was checked against the holdings that existed, not those that the account's open orders would make.
 
-**Fix.** From rules 4 on, each open order counts as a holding of its account, up to two for each instrument. Opening the holding with the order would have let cancelled orders take rows for good.
+**Fix.** From rules 4 on, an order whose proceeds have no holding takes a row for it at admission (`ComingHoldings`). Orders for the same asset share the row. It
+becomes the holding at the first fill or deposit, and is given back when the last of them closes. Opening the holding with the order would have let cancelled orders take rows for good.
 
-A model that tested this found small accounts refused, since 80 orders for one asset counted as 80. Where that estimate refuses, up to 256 orders are now read for the exact count.
+**Wrong first.** To save a look-up, the first fix estimated an account's coming holdings from its number of orders, and the second read up to 256 of them where that refused.
+Models that tested them found accounts refused early, and several accounts' fills taking the table to 125 rows of 100.
 
-**Tests.** `CapacityTest.openOrdersCountAgainstTheShareOfHoldingsThatTheyWillTake` and `ordersThatWillShareAHoldingCountAsOne`.
+**Tests.** In `CapacityTest`: `openOrdersCountAgainstTheShareOfHoldingsThatTheyWillTake`, `ordersThatWillShareAHoldingCountAsOne`,
+`otherAccountsOpenOrdersCountAgainstTheHoldingsToo` and `anOrdersHoldingIsCountedOnceUntilItIsMadeOrNoLongerNeeded`.
 
-**Cost.** A little arithmetic on an order's path, not measured. Near a full table, an order for a new asset reads its account's orders, and an account with over 256 is refused sooner than it strictly need be.
-
-**Open.** Other accounts' coming holdings are not counted, so several accounts' fills can take the table past its capacity, by at most their open orders. Deposits
-of new assets are then refused. Counting every open order would refuse everybody where orders outnumber free holdings, and an exact count needs a look-up for each order and each close.
-`CapacityTest.otherAccountsOpenOrdersCountAgainstTheHoldingsToo` is expected to fail.
+**Cost.** Each order looks up the holding for its proceeds, which the look-ahead fetches: two more cache lines for a buy. Orders from before rules 4 take no row, since counting
+them would stop the group at the upgrade. Their memory is in the open orders' capacity.

@@ -15,6 +15,9 @@ Found by a model that stopped matching-1 beside an account that traded only on m
 **A second case.** A model that tested the first fix found that an account with over 5,000 orders waited too, since its cancel goes to every book. The account now
 has a bit for each group that has had one of its orders since it last had none, in a spare word of its cache line, and only those groups' books are asked.
 
-**Tests.** `MassCancelTest.withManyOrdersItWaitsOnlyForTheGroupsThatHaveHadThem`, `MassCancelTest.withNothingToCancelAnyLiveGroupAnswersItOnce` and `withNothingToCancelItPassesOverALostGroupsFullQueue`, and the model of `OmsModelTest`.
+**A third.** Another model found that the copies filled a lost group's `waiting_requests`, while a live group answered their sender, so that a bystander's reduce was refused.
+They are now counted, and take at most half. Passing over the busiest group instead could leave only the lost one.
+
+**Tests.** `MassCancelTest.withManyOrdersItWaitsOnlyForTheGroupsThatHaveHadThem`, `MassCancelTest.withNothingToCancelAnyLiveGroupAnswersItOnce` and `withNothingToCancelItLeavesRoomInALostGroupsQueue`, and the model of `OmsModelTest`.
 
 **Cost.** Such a request takes a sequence in each matching group. Each order writes one more word, not measured.

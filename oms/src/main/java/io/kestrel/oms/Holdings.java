@@ -21,6 +21,8 @@ final class Holdings {
 
     private static final int FEW = 16;
 
+    final ComingHoldings coming;
+
     private final Accounts accounts;
     private final Pool pool;
     /** Cash is not in it: the account points to that. */
@@ -37,6 +39,7 @@ final class Holdings {
         index = new HashIndex(memory);
         version = memory.array(1);
         isCounted = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
+        coming = new ComingHoldings(memory.since(OmsState.LAYOUT_OF_RULES_4));
     }
 
     void startRules2() {
@@ -90,6 +93,7 @@ final class Holdings {
     }
 
     private int create(int slot, int asset) {
+        coming.onMade(slot, asset);
         int holding = pool.allocate();
         pool.set(holding, KEY, key(slot, asset));
         pool.set(holding, OLDER, newest(slot));
@@ -184,6 +188,19 @@ final class Holdings {
 
     int count() {
         return pool.size();
+    }
+
+    /** The rows of its capacity that are used or promised. */
+    long rows() {
+        return (long) count() + coming.count();
+    }
+
+    long rowsOf(int slot) {
+        return accounts.extra(slot, Accounts.HOLDINGS) + coming.countOf(slot);
+    }
+
+    boolean hasRow(int slot, int asset) {
+        return find(slot, asset) != Pool.NONE || coming.has(slot, asset);
     }
 
     /** Called once for each entry of the log that moves funds. */

@@ -19,6 +19,9 @@ final class Incoming extends FlatRequest {
     /** The asset that an order would freeze. */
     int frozenAsset;
 
+    /** The asset that its fills would bring. */
+    int receivedAsset;
+
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 

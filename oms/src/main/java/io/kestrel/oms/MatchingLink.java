@@ -37,6 +37,9 @@ final class MatchingLink {
     /** How often that cancel has been sent. */
     private int parts;
 
+    /** Whether the first of those to be acknowledged answers it. */
+    private boolean sendsCopies;
+
     /** The matching groups that it has gone to. */
     private final BitSet sentTo = new BitSet();
 
@@ -137,6 +140,7 @@ final class MatchingLink {
         }
         int needed = Math.max(parts, 1);
         if (parts == 0) {
+            sendsCopies = state.venue.hasRules4();
             anyOf.forEach(group -> send(group, 0));
         }
         state.sent.expectParts(request.slot, request.number, needed);
@@ -198,6 +202,7 @@ final class MatchingLink {
         cancel.account = state.accounts.getInt(slot, Accounts.ID);
         cancel.number = number;
         parts = 0;
+        sendsCopies = false;
         sentTo.clear();
     }
 
@@ -242,6 +247,8 @@ final class MatchingLink {
         sentTo.set(group);
         if (cancel.number == 0) {
             state.sent.add(group, Pool.NONE, 0);
+        } else if (sendsCopies) {
+            state.sent.addCopy(group, state.accounts.slot(cancel.account), cancel.number);
         } else {
             state.sent.addPart(group, state.accounts.slot(cancel.account), cancel.number);
         }

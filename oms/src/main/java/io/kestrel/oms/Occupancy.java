@@ -41,7 +41,7 @@ record Occupancy(OmsState state) {
         record Holding(int account, int asset) {}
         Accounts accounts = state.accounts;
         List<Holding> added = movements.stream()
-                .filter(moved -> state.holdings.find(accounts.slot(moved.account()), moved.asset()) == Pool.NONE)
+                .filter(moved -> !state.holdings.hasRow(accounts.slot(moved.account()), moved.asset()))
                 .map(moved -> new Holding(moved.account(), moved.asset()))
                 .distinct()
                 .toList();
@@ -87,7 +87,7 @@ record Occupancy(OmsState state) {
             case OPEN_ORDERS -> state.orders.count();
             case PENDING_AMENDS -> state.amends.count();
             case ACCOUNTS -> state.accounts.lastSlot();
-            case HOLDINGS -> state.holdings.count();
+            case HOLDINGS -> state.holdings.rows();
             case WAITING_REQUESTS ->
                 state.venue.matchingGroups().stream()
                         .mapToLong(state.sent::waiting)

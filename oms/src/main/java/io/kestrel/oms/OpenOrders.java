@@ -31,6 +31,8 @@ final class OpenOrders {
     static final int CHANGED = 1 << 30;
     /** A cancel has been let past a limit for the order's sake. */
     static final int CANCELLING = 1 << 29;
+    /** The order was counted in {@link ComingHoldings}. */
+    static final int MAKES_HOLDING = 1 << 28;
 
     // Longs.
     private static final int PRICE = 2;
@@ -54,7 +56,7 @@ final class OpenOrders {
     }
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
-    void add(int slot, long accountAddress, Incoming request, int holding) {
+    int add(int slot, long accountAddress, Incoming request, int holding) {
         int order = pool.allocateUncleared();
         int page = pages.add(slot, getInt(accountAddress, Accounts.NEWEST_PAGE), request.number, order);
         long orderAddress = pool.edit(order);
@@ -66,6 +68,7 @@ final class OpenOrders {
         pool.putLong(orderAddress, PRICE, request.price);
         pool.putLong(orderAddress, OPEN, request.quantity);
         accounts.countOrders(accountAddress, 1);
+        return order;
     }
 
     /** The order, or {@link Pool#NONE}, whose fields read as zero. See {@link OrderPages#find}. */

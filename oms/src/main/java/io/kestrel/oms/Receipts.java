@@ -131,6 +131,7 @@ final class Receipts {
         for (int at = 0; at < length; at++) {
             long number = SentRequests.number(run, at);
             if (SentRequests.isPart(run, at)) {
+                state.sent.onPartAnswered(group, run, at);
                 onPart(SentRequests.slot(run, at), number, group, firstSequence + at);
             } else if (number != 0) {
                 reporter.accepted(

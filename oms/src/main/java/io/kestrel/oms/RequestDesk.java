@@ -9,14 +9,10 @@ import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Pool;
 import java.util.List;
-import org.agrona.collections.IntHashSet;
 
 /** Decides on one trader's request: checks its number, refuses it or freezes its funds, and sends it to matching. */
 final class RequestDesk {
     private static final int FIRST_RULES_ORDERS = 50_000_000;
-
-    /** Up to this many of an account's orders are read to see which holdings they will make. */
-    private static final int MOST_ORDERS_READ = 256;
 
     private final Accounts accounts;
     private final Venue venue;
@@ -126,14 +122,18 @@ final class RequestDesk {
         }
     }
 
-    /** Where a mass cancel with nothing to cancel may get its sequence. Nothing here shows which groups are lost. */
+    /**
+     * Where a mass cancel with nothing to cancel may get its sequence. Nothing here shows which groups are lost, so the copies
+     * that pile up for one leave half of its queue to others.
+     */
     private List<Integer> groupsToAnswer(List<Integer> groups) {
         if (!venue.hasRules4()) {
             return groups.subList(0, 1);
         }
         return groups.stream()
                 .filter(group -> venue.pressure(group) != Pressure.FULL
-                        && sent.waiting(group) < capacities.of(Capacity.WAITING_REQUESTS))
+                        && sent.waiting(group) < capacities.of(Capacity.WAITING_REQUESTS)
+                        && 2 * sent.waitingCopies(group) < capacities.of(Capacity.WAITING_REQUESTS))
                 .toList();
     }
 
@@ -215,7 +215,11 @@ final class RequestDesk {
         if (venue.hasRules4()) {
             accounts.noteOrderIn(accountAddress, group);
         }
-        orders.add(slot, accountAddress, request, holding);
+        int order = orders.add(slot, accountAddress, request, holding);
+        if (venue.hasRules4() && holdings.find(slot, request.receivedAsset) == Pool.NONE) {
+            holdings.coming.addOrder(slot, request.receivedAsset);
+            orders.setFlag(order, OpenOrders.MAKES_HOLDING);
+        }
         if (limited) {
             limits.countOrder(slot, timeMs);
         }
@@ -231,32 +235,11 @@ final class RequestDesk {
         if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count())) {
             return open >= capacities.of(Capacity.OPEN_ORDERS) / 4 ? Outcome.TOO_MANY_ORDERS : Outcome.OVERLOADED;
         }
-        // Each open order may yet make a holding, though no instrument makes more than two.
-        long coming = venue.hasRules4() ? Math.min(open, 2L * venue.instrumentCount()) : 0;
-        long used = holdings.count() + coming;
+        long used = holdings.rows();
         // The first test reads nothing of the account's, which cannot hold more than all do.
         boolean hasRoom = capacities.admits(Capacity.HOLDINGS, used, used)
-                || holdings.find(request.slot, collateral.assetReceived(request.instrument, request.isBuy()))
-                        != Pool.NONE
-                || capacities.admits(Capacity.HOLDINGS, accounts.extra(request.slot, Accounts.HOLDINGS) + coming, used)
-                || (venue.hasRules4() && open <= MOST_ORDERS_READ && hasRoomForNewAssets(request));
+                || holdings.hasRow(request.slot, request.receivedAsset)
+                || capacities.admits(Capacity.HOLDINGS, holdings.rowsOf(request.slot), used);
         return hasRoom ? Outcome.ACCEPTED : Outcome.OVERLOADED;
-    }
-
-    private boolean hasRoomForNewAssets(Incoming request) {
-        int slot = request.slot;
-        IntHashSet coming = new IntHashSet();
-        for (int order = orders.firstAfter(slot, 0); order != Pool.NONE; order = orders.next(order)) {
-            long orderAddress = orders.view(order);
-            int asset = collateral.assetReceived(OpenOrders.instrument(orderAddress), OpenOrders.buys(orderAddress));
-            if (holdings.find(slot, asset) == Pool.NONE) {
-                coming.add(asset);
-            }
-        }
-        return coming.contains(collateral.assetReceived(request.instrument, request.isBuy()))
-                || capacities.admits(
-                        Capacity.HOLDINGS,
-                        accounts.extra(slot, Accounts.HOLDINGS) + coming.size(),
-                        holdings.count() + coming.size());
     }
 }

@@ -10,7 +10,7 @@ import io.kestrel.state.Prefetcher;
  */
 final class RequestLookahead {
     /** For one request: a replace that starts a page. */
-    static final int MOST_LINES = 12;
+    static final int MOST_LINES = 14;
 
     private final Accounts accounts;
     private final Holdings holdings;
@@ -23,6 +23,9 @@ final class RequestLookahead {
     private final Worklist entering = new Worklist();
     /** The orders that do not freeze asset 0, so that their holdings are in the index. */
     private final Worklist indexed = new Worklist();
+
+    /** Likewise those whose proceeds are not in asset 0. */
+    private final Worklist receiving = new Worklist();
 
     private final Worklist turning = new Worklist();
     /** Reduces and amends, which read their targets. */
@@ -55,6 +58,7 @@ final class RequestLookahead {
         listWindows(requests, count, lines);
         findFunds(requests);
         listPagesAndFunds(requests, lines);
+        listProceeds(lines);
         listTargetsPages(lines);
         lines.fetchAndKeep();
 
@@ -70,6 +74,7 @@ final class RequestLookahead {
         int entered = 0;
         int changes = 0;
         int others = 0;
+        int receivers = 0;
         for (int at = 0; at < count; at++) {
             Incoming request = requests[at];
             lines.add(accounts.lineOfSlot(request.account));
@@ -78,10 +83,14 @@ final class RequestLookahead {
             changes += request.hasQuantity() - request.entersOrder();
             request.frozenAsset = collateral.assetPaid(request.instrument, request.isBuy());
             others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
+            receiving.owners[receivers] = at;
+            request.receivedAsset = collateral.assetReceived(request.instrument, request.isBuy());
+            receivers += request.entersOrder() & Worklist.isNonZero(request.receivedAsset);
         }
         entering.size = entered;
         changing.size = changes;
         indexed.size = others;
+        receiving.size = receivers;
     }
 
     private void listAccounts(Incoming[] requests, int count, Prefetcher lines) {
@@ -98,6 +107,11 @@ final class RequestLookahead {
             indexed.keys[at] = Holdings.hash(request.slot, request.frozenAsset);
         }
         indexed.locate(holdings.index(), lines);
+        for (int at = 0; at < receiving.size; at++) {
+            Incoming request = requests[receiving.owners[at]];
+            receiving.keys[at] = Holdings.hash(request.slot, request.receivedAsset);
+        }
+        receiving.locate(holdings.index(), lines);
     }
 
     private void listTargetsBuckets(Incoming[] requests, Prefetcher lines) {
@@ -143,6 +157,13 @@ final class RequestLookahead {
         indexed.resolve(holdings.index());
         for (int at = 0; at < indexed.size; at++) {
             requests[indexed.owners[at]].likelyFunds = indexed.keys[at];
+        }
+    }
+
+    private void listProceeds(Prefetcher lines) {
+        receiving.resolve(holdings.index());
+        for (int at = 0; at < receiving.size; at++) {
+            lines.add(holdings.lineOf(receiving.keys[at]));
         }
     }
 

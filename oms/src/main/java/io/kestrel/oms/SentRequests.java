@@ -32,6 +32,9 @@ final class SentRequests {
     /** Beside the slot: the entry is one of several for one request. */
     private static final long IS_PART = 1L << Integer.SIZE;
 
+    /** Beside that: it is a copy of a request that any group may answer. */
+    private static final long IS_COPY = IS_PART << 1;
+
     private static final int NUMBER = 1;
     private static final int SEQUENCE = 2;
     private static final int ENTRY_WORDS = 3;
@@ -59,6 +62,9 @@ final class SentRequests {
     /** By slot and number, how many parts an unanswered request still needs. */
     private final Table partsLeft;
 
+    /** By matching group. Counted only under the fourth rules. */
+    private final LongArray waitingCopies;
+
     SentRequests(Memory memory) {
         queues = new Pool(memory, QUEUE_WORDS);
         while (queues.size() < Instrument.MAX_MATCHING_GROUP) {
@@ -67,6 +73,7 @@ final class SentRequests {
         freeChunk = memory.array(1);
         entries = memory.array(CHUNK_WORDS);
         partsLeft = new Table(memory.since(OmsState.LAYOUT_OF_RULES_2), 1);
+        waitingCopies = memory.since(OmsState.LAYOUT_OF_RULES_4).array(Instrument.MAX_MATCHING_GROUP + 1);
     }
 
     /** Gives a group its first chunk, unless it has one. */
@@ -86,6 +93,23 @@ final class SentRequests {
 
     void addPart(int group, int slot, long number) {
         append(group, slot | IS_PART, number);
+    }
+
+    /** Adds a part that is not needed once another group has answered. */
+    void addCopy(int group, int slot, long number) {
+        append(group, slot | IS_PART | IS_COPY, number);
+        waitingCopies.add(group, 1);
+    }
+
+    long waitingCopies(int group) {
+        return waitingCopies.get(group);
+    }
+
+    /** Call it for each part of an answered run. */
+    void onPartAnswered(int group, long run, int at) {
+        if ((getLong(run, at * ENTRY_WORDS + SLOT) & IS_COPY) != 0) {
+            waitingCopies.add(group, -1);
+        }
     }
 
     void expectParts(int slot, long number, int parts) {

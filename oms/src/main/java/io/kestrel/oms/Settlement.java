@@ -201,6 +201,10 @@ final class Settlement {
         long freed = collateral.freedBy(orderAddress, lots, 0);
         holdings.unfreeze(OpenOrders.holding(orderAddress), freed);
         amends.onTaken(slot, orderAddress, lots);
+        if (OpenOrders.has(orderAddress, OpenOrders.MAKES_HOLDING) && lots == OpenOrders.open(orderAddress)) {
+            holdings.coming.removeOrder(
+                    slot, collateral.assetReceived(OpenOrders.instrument(orderAddress), OpenOrders.buys(orderAddress)));
+        }
         orders.take(accounts.edit(slot), order, lots);
     }
 

@@ -175,7 +175,7 @@ class CapacityTest {
     void ordersThatWillShareAHoldingCountAsOne() {
         TradingDesk trader = funded(1);
         fix(Capacity.HOLDINGS, 8);
-        trader.send(80, () -> trader.order(1, true, 1, 1));
+        trader.send(1_000, () -> trader.order(1, true, 1, 1));
 
         assertThat(trader.refusals()).isEmpty();
     }
@@ -186,9 +186,30 @@ class CapacityTest {
                 IntStream.rangeClosed(1, 5).mapToObj(this::funded).toList();
         fix(Capacity.HOLDINGS, 16);
         traders.forEach(trader -> IntStream.rangeClosed(1, 10).forEach(instrument -> trader.buy(instrument, 1, 1)));
-        long onceFilled = use(Capacity.HOLDINGS).used() + oms.machine.openOrders();
+        long onceFilled = traders.size() + oms.machine.openOrders();
 
-        KnownBug.expectFailure("O8", () -> assertThat(onceFilled).isLessThanOrEqualTo(16 + 16 / 4));
+        assertThat(onceFilled).isBetween(16L, 16L + 16 / 4);
+        assertThat(use(Capacity.HOLDINGS).used()).isEqualTo(onceFilled);
+    }
+
+    @Test
+    void anOrdersHoldingIsCountedOnceUntilItIsMadeOrNoLongerNeeded() {
+        TradingDesk buyer = funded(1);
+        TradingDesk seller = funded(2).deposit(1, 1);
+        List.of(1, 1, 2, 3).forEach(instrument -> buyer.buy(instrument, 1, 1));
+        long oneOfTwo = buyer.buy(2, 1, 1);
+        assertThat(use(Capacity.HOLDINGS).used()).isEqualTo(6);
+
+        fix(Capacity.HOLDINGS, 6);
+        assertThat(transfer("new", new Movement(2, 3, 1))).isInstanceOf(OmsReply.Failed.class);
+        buyer.deposit(3, 1).send(Requests.of(1, 0, Action.CANCEL, 2, oneOfTwo));
+        seller.sell(1, 1, 1);
+        exchange.drain();
+        assertThat(use(Capacity.HOLDINGS).used()).isEqualTo(6);
+
+        buyer.cancelAll(0);
+        exchange.drain();
+        assertThat(use(Capacity.HOLDINGS).used()).isEqualTo(5);
     }
 
     @Test

@@ -98,7 +98,7 @@ class MassCancelTest {
     }
 
     @Test
-    void withNothingToCancelItPassesOverALostGroupsFullQueue() {
+    void withNothingToCancelItLeavesRoomInALostGroupsQueue() {
         oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
         trader.logIn(0);
         for (int round = 0; round < 20; round++) {
@@ -108,7 +108,9 @@ class MassCancelTest {
         }
 
         assertThat(trader.reports(Kind.ACCEPTED)).hasSize(20);
-        assertThat(oms.machine.awaitingReceipt(1)).isEqualTo(5);
+        assertThat(oms.machine.awaitingReceipt(1)).isEqualTo(3);
+        trader.reduce(trader.buy(1, 1, 2), 1);
+        assertThat(trader.refusals()).isEmpty();
     }
 
     @Test
