@@ -15,6 +15,13 @@ without cancel-on-disconnect still ends in its turn, after its requests. This ne
 | Stop the clock during a hold | A dead gateway's orders would stay. Every call moves the clock, too |
 | The leader renews for the links that it hears | With a full window it may never have seen that gateway's lease ID. It also misses a valve that is open but slow |
 
-**Test.** `HeldRequestsTest`: the trader stays, across a change of leader too; a dead gateway's orders go; a departed trader's go.
+**A second case.** A gateway stops reading a trader whose requests pile up, and did not count its silence meanwhile. So if that trader's host died during a hold,
+its orders stayed until the hold ended. A model found this by reading, and the simulator showed it. The gateway's heartbeats still go out, so the
+silence now counts whenever the kernel is retransmitting them (`TcpInfo`). `TCP_USER_TIMEOUT` would also have closed a live trader with a full window.
+
+**Limit.** A trader that is not read, and whose process is frozen on a live host, is noticed only once it is read again. Its heartbeats would wait behind
+its requests, and reading those without bound is what the pause prevents.
+
+**Test.** `HeldRequestsTest`: the trader stays, across a change of leader too; a dead gateway's orders go; a departed trader's go; a paused trader's go with its host.
 
 **Cost.** While batches are held up, each gateway loop adds two small log entries a second. An order's path is unchanged.

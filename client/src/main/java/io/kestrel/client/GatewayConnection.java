@@ -27,7 +27,7 @@ final class GatewayConnection implements Link.Listener {
         this.pulse = new Pulse(loop.platform, loop.timers, heartbeatMs, this::beat, this::lose);
         this.watchdog = new Watchdog(loop, this, loop.framesFrom(address));
         // The platform limits the handshake, over which a busy gateway may take longer than a few heartbeats.
-        pulse.setDeaf(true);
+        pulse.excuseSilenceWhile(() -> true);
     }
 
     /** Gives up sooner than the platform would, unless the loop's other connections show that the gateway is alive. */
@@ -80,7 +80,7 @@ final class GatewayConnection implements Link.Listener {
     @Override
     public void onOpen(Link opened) {
         open = true;
-        pulse.setDeaf(false);
+        pulse.excuseSilenceWhile(() -> false);
         if (!closed) {
             session.onOpen(this);
         }

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.TraderMessage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +22,7 @@ public final class Pulse implements Runnable {
     private int unheardTicks;
     private int unsentTicks;
     private long tickedNs;
-    private boolean deaf;
+    private BooleanSupplier excused = () -> false;
     private boolean stopped;
 
     public Pulse(Platform platform, Timers timers, int intervalMs, Runnable beat, Consumer<String> onSilence) {
@@ -43,9 +44,9 @@ public final class Pulse implements Runnable {
         unsentTicks = 0;
     }
 
-    /** While this side does not read, the peer's silence means nothing. */
-    public void setDeaf(boolean deaf) {
-        this.deaf = deaf;
+    /** While this side does not read, and nothing else shows that the peer has gone, its silence means nothing. */
+    public void excuseSilenceWhile(BooleanSupplier condition) {
+        excused = condition;
     }
 
     public void stop() {
@@ -58,7 +59,7 @@ public final class Pulse implements Runnable {
         if (stopped) {
             return;
         }
-        unheardTicks = deaf ? 0 : unheardTicks + 1;
+        unheardTicks = excused.getAsBoolean() ? 0 : unheardTicks + 1;
         if (unheardTicks > TraderMessage.SILENT_HEARTBEATS * TICKS_PER_INTERVAL) {
             onSilence.accept("nothing was heard for " + TraderMessage.SILENT_HEARTBEATS + " heartbeat intervals");
             return;

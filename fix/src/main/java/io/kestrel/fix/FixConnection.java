@@ -275,6 +275,12 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     }
 
     @Override
+    public long outstandingBytes() {
+        return super.outstandingBytes()
+                + (conversation == null ? 0 : conversation.outbox.heldBytes() + conversation.store.unconfirmedBytes());
+    }
+
+    @Override
     public Point unfinishedSnapshot() {
         return conversation().store.snapshot;
     }

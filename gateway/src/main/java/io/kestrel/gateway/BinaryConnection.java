@@ -38,6 +38,7 @@ final class BinaryConnection implements TraderPort {
     private final Scratch scratch;
     private final Link link;
     private final int version;
+    private final long openedNs;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
     private boolean paused;
@@ -51,7 +52,8 @@ final class BinaryConnection implements TraderPort {
         this.scratch = scratch;
         this.link = link;
         this.version = link.version();
-        sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
+        this.openedNs = platform.nanoTime();
+        sessions.timers().about(openedNs + LOGON_NS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
             }
@@ -130,8 +132,12 @@ final class BinaryConnection implements TraderPort {
     }
 
     @Override
+    public long outstandingBytes() {
+        return link.unsentBytes();
+    }
+
+    @Override
     public void pauseReads(boolean paused) {
-        requireNonNull(pulse).setDeaf(paused);
         link.pauseReads(paused);
         this.paused = paused;
         if (paused && !reassuring) {
@@ -153,7 +159,7 @@ final class BinaryConnection implements TraderPort {
             throw new MalformedException("the first frame must be a logon");
         }
         logon.requireSupported();
-        Session started = sessions.logOn(link.identity(), logon, this);
+        Session started = sessions.logOn(link.identity(), logon, this, openedNs);
         session = started;
         pulse = new Pulse(
                 platform,
@@ -161,6 +167,7 @@ final class BinaryConnection implements TraderPort {
                 logon.heartbeatMs(),
                 () -> beat(started),
                 cause -> end(CloseCause.SILENT, cause));
+        pulse.excuseSilenceWhile(() -> paused && !link.isUnacknowledged());
     }
 
     private void trade(DirectBuffer frame, Session as) {

@@ -24,8 +24,18 @@ public interface Link {
     /** Bytes that the operating system has not yet taken. Senders bound this; the link does not. */
     long queuedBytes();
 
+    /** Those, and the bytes that the operating system holds back. Only this falls whenever the peer makes room. */
+    default long unsentBytes() {
+        return queuedBytes();
+    }
+
     /** Stops or resumes reading the socket. Frames that were already read may still arrive. */
     void pauseReads(boolean paused);
+
+    /** Whether the peer's machine has stopped acknowledging what is sent. This shows even while reads are paused. */
+    default boolean isUnacknowledged() {
+        return false;
+    }
 
     /** Whose key opened this link. */
     Identity identity();

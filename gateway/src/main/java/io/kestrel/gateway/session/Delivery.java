@@ -131,23 +131,25 @@ final class Delivery {
 
     /** Runs {@code next} once the trader has read most of what it was sent, or drops one that reads nothing. */
     void whenDrained(Runnable next) {
-        look(next, FIRST_LOOK_NS, port.queuedBytes(), 0);
+        look(next, FIRST_LOOK_NS, 0, 0);
     }
 
-    private void look(Runnable next, long waitNs, long queuedBefore, long stalledNs) {
+    private void look(Runnable next, long waitNs, long outstandingBefore, long stalledNs) {
         if (closed) {
             return;
         }
-        long queued = port.queuedBytes();
-        if (queued <= sessions.queueLimitBytes() / 2) {
+        if (port.queuedBytes() <= sessions.queueLimitBytes() / 2) {
             next.run();
         } else if (stalledNs >= STALL_NS) {
             session.close(CloseCause.SLOW_READER, "nothing was read for " + STALL_NS / 1_000_000_000 + " s");
         } else {
-            long stalledThenNs = queued < queuedBefore ? waitNs : stalledNs + waitNs;
+            long outstanding = port.outstandingBytes();
+            long stalledThenNs = outstanding < outstandingBefore ? waitNs : stalledNs + waitNs;
             long nextWaitNs = Math.min(2 * waitNs, LAST_LOOK_NS);
             sessions.timers()
-                    .at(sessions.platform.nanoTime() + waitNs, () -> look(next, nextWaitNs, queued, stalledThenNs));
+                    .at(
+                            sessions.platform.nanoTime() + waitNs,
+                            () -> look(next, nextWaitNs, outstanding, stalledThenNs));
         }
     }
 

@@ -4,24 +4,15 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The logins whose clients still wait for an answer. One that seems overtaken is submitted once more, since this gateway may
  * only have lagged. If it is refused again its client must come anew, which one that has gone does not.
  */
 final class Logins {
-    /** Logons this close together are as good as simultaneous. */
-    private static final long LEAST_AGE_MS = 100;
-
     private record Attempt(int account, long token) {}
 
     private final Map<Attempt, Runnable> unanswered = new HashMap<>();
-
-    static long ageMs(long waitedNs) {
-        long waitedMs = TimeUnit.NANOSECONDS.toMillis(waitedNs);
-        return waitedMs < LEAST_AGE_MS ? 0 : waitedMs;
-    }
 
     void submit(int account, long token, Runnable login) {
         unanswered.put(new Attempt(account, token), login);

@@ -10,6 +10,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -54,7 +55,7 @@ final class OmsGroup {
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
     }
 
-    void logIn(int account, long token, int keySerial, int options, long lastReport, long streamId, long sentNs) {
+    void logIn(int account, long token, int keySerial, int options, long lastReport, long streamId, long openedNs) {
         lease.onLogIn();
         logins.submit(
                 account,
@@ -69,7 +70,7 @@ final class OmsGroup {
                         lastReport,
                         feed.lastId() + 1,
                         streamId,
-                        Logins.ageMs(platform.nanoTime() - sentNs)));
+                        TimeUnit.NANOSECONDS.toMillis(platform.nanoTime() - openedNs)));
     }
 
     void logOut(int account, long token) {

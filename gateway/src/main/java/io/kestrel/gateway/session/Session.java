@@ -41,7 +41,7 @@ public final class Session {
     private final Identity identity;
     private final TraderMessage.Logon logon;
     private final int options;
-    private final long sentNs;
+    private final long openedNs;
     private final TraderPort port;
     private final Set<Long> calls = new TreeSet<>();
     private int account;
@@ -62,12 +62,12 @@ public final class Session {
     /** Made at the first resend, since most sessions have none. */
     private @Nullable Resends resends;
 
-    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port) {
+    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         this.sessions = sessions;
         this.identity = identity;
         this.logon = logon;
         this.port = port;
-        this.sentNs = sessions.unreadSinceNs();
+        this.openedNs = openedNs;
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
                 | (logon.takeOver() ? Submission.TAKE_OVER : 0);
     }
@@ -279,7 +279,7 @@ public final class Session {
                             options,
                             logon.resume() ? logon.lastReport() : Submission.NOT_RESUMING,
                             logon.resume() ? logon.streamId() : 0,
-                            sentNs);
+                            openedNs);
         }
     }
 

@@ -26,11 +26,6 @@ public final class Sessions {
     private static final long SHARED_QUEUED_BYTES = 64 << 20;
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 
-    /** A loop that has not run for so long was frozen, and takes a moment to read what came meanwhile. */
-    private static final long FROZEN_NS = 1_000_000_000;
-
-    private static final long THAW_NS = 250_000_000;
-
     final Platform platform;
     final Placement placement = new Placement();
     final Traffic traffic;
@@ -41,17 +36,12 @@ public final class Sessions {
     private final Key nodeKey;
     private final long retentionBytes;
     private int longQueues;
-    private long polledNs;
-    private long frozeNs;
-    private long thawedNs;
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
         this.traffic = new Traffic(platform);
         this.nodeKey = nodeKey;
         this.retentionBytes = config.tuning().reportRetentionBytes();
-        this.polledNs = platform.nanoTime();
-        this.thawedNs = polledNs;
         onGrowth(config);
     }
 
@@ -64,10 +54,12 @@ public final class Sessions {
         }
     }
 
-    /** Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. */
-    public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port) {
-
-        Session session = new Session(this, identity, logon, port);
+    /**
+     * Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. Nothing
+     * shows when the logon was sent, so it counts as old as its connection, which opened at {@code openedNs}.
+     */
+    public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+        Session session = new Session(this, identity, logon, port, openedNs);
         traffic.onOpen();
         // Later, so that a port is never called before it knows its session.
         timers.at(platform.nanoTime(), session::start);
@@ -113,27 +105,11 @@ public final class Sessions {
 
     /** Sends what the sessions were given in this cycle, and returns whether work is left. */
     public boolean poll(long nowNs) {
-        noteRunning(nowNs);
         boolean more = timers.poll(nowNs);
         for (int i = 0; i < groups.size(); i++) {
             groups.get(i).poll(nowNs);
         }
         return more;
-    }
-
-    /** Since when a message that is being read may have waited. */
-    long unreadSinceNs() {
-        long nowNs = platform.nanoTime();
-        noteRunning(nowNs);
-        return nowNs - thawedNs < 0 ? frozeNs : nowNs;
-    }
-
-    private void noteRunning(long nowNs) {
-        if (nowNs - polledNs > FROZEN_NS) {
-            frozeNs = polledNs;
-            thawedNs = nowNs + THAW_NS;
-        }
-        polledNs = nowNs;
     }
 
     AccountShare shareOf(int account) {

@@ -50,6 +50,11 @@ public interface TraderPort {
         return queuedBytes();
     }
 
+    /** All that the trader is known not to have read, wherever it waits. A fall shows that it reads. It may cost a system call. */
+    default long outstandingBytes() {
+        return queuedBytes();
+    }
+
     /** A paused port may still deliver what it has read. */
     void pauseReads(boolean paused);
 }

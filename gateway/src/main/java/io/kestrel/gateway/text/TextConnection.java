@@ -7,12 +7,14 @@ import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.real.TcpInfo;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.TraderMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     protected final TextServer server;
 
     private final Channel channel;
+    private final long openedNs;
     /** Still as text, which takes a fraction of the memory. */
     private final ArrayDeque<String> inbox = new ArrayDeque<>();
 
@@ -70,6 +73,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     protected TextConnection(TextServer server, Channel channel) {
         this.server = server;
         this.channel = channel;
+        this.openedNs = server.loop().nanoTime() - TcpInfo.unacceptedNs(channel);
         this.unread = server.memory().unread().new Share();
         channel.closeFuture().addListener(gone -> unread.hold(0));
         unlessGoneWithin(LOGON_MS, () -> {
@@ -112,7 +116,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         }
         String refusal = channel.attr(TextServer.PLACE).get().logOn(identity);
         if (refusal.isEmpty()) {
-            session = closed ? null : server.sessions().logOn(identity, logon, this);
+            session = closed ? null : server.sessions().logOn(identity, logon, this, openedNs);
         } else {
             end(CloseCause.UNAVAILABLE, refusal);
         }
@@ -138,6 +142,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     protected final void startPulse(int intervalMs, Runnable beat) {
         pulse = new Pulse(
                 server.loop(), server.sessions().timers(), intervalMs, beat, cause -> end(CloseCause.SILENT, cause));
+        pulse.excuseSilenceWhile(() -> isDeaf() && !TcpInfo.isUnacknowledged(channel));
     }
 
     protected final boolean hasWaitingMessages() {
@@ -223,6 +228,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     }
 
     @Override
+    public long outstandingBytes() {
+        return unreadBytes() + TcpInfo.unsentBytes(channel);
+    }
+
+    @Override
     public final void pauseReads(boolean pause) {
         paused = pause;
         serveSoon();
@@ -240,6 +250,19 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         channel.eventLoop()
                 .execute(() -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(flushed -> channel.close()));
         unlessGoneWithin(LINGER_MS, channel::close);
+    }
+
+    /** Netty's codecs ask for more whenever a read has given no message, whatever auto-read says. */
+    @Override
+    public final void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext first) {
+                if (!isDeaf()) {
+                    first.read();
+                }
+            }
+        });
     }
 
     @Override
@@ -305,9 +328,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             }
             watchQueue();
             channel.config().setAutoRead(!isDeaf());
-            if (pulse != null) {
-                pulse.setDeaf(isDeaf());
-            }
         }
     }
 
@@ -316,9 +336,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         unread.hold(bytes);
         if (bytes >= MemoryPool.FLOOR_BYTES && !queueWatched) {
             queueWatched = true;
+            long outstanding = isDeaf() ? outstandingBytes() : 0;
             server.sessions().timers().at(server.loop().nanoTime() + QUEUE_WATCH_NS, () -> {
                 queueWatched = false;
-                stalledWatches = isDeaf() && !hasRoomToWrite() && unreadBytes() >= bytes ? stalledWatches + 1 : 0;
+                boolean stalled = isDeaf() && !hasRoomToWrite() && outstandingBytes() >= outstanding;
+                stalledWatches = stalled ? stalledWatches + 1 : 0;
                 if (stalledWatches >= STALL_WATCHES) {
                     end(CloseCause.SLOW_READER, "nothing was read for 30 s");
                 }

@@ -66,6 +66,21 @@ class TextConnectionTest {
         });
     }
 
+    @Test
+    void noCodecCanHaveMoreReadWhileTooMuchWaits() {
+        withConnection(connection -> {
+            connection.pauseReads(true);
+            connection.receive("x".repeat(5_000));
+            connection.socket.reads = 0;
+            connection.socket.read();
+            assertThat(connection.socket.reads).isZero();
+
+            connection.pauseReads(false);
+            connection.runTimers();
+            assertThat(connection.socket.reads).isPositive();
+        });
+    }
+
     /** The test has the loop to itself, so only it gives turns and runs timers. */
     private static void withConnection(Consumer<Connection> test) {
         Keys keys = new Keys(Keys.newClusterSecret());
@@ -94,6 +109,12 @@ class TextConnectionTest {
 
     private static final class Socket extends EmbeddedChannel {
         boolean frozen;
+        int reads;
+
+        @Override
+        protected void doBeginRead() {
+            reads++;
+        }
 
         @Override
         protected void doWrite(ChannelOutboundBuffer unwritten) throws Exception {

@@ -120,10 +120,20 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     }
 
     @Override
+    public long unsentBytes() {
+        return wire == null ? 0 : wire.queuedBytes() + TcpInfo.unsentBytes(wire);
+    }
+
+    @Override
     public void pauseReads(boolean paused) {
         if (open) {
             requireNonNull(wire).pauseReads(paused);
         }
+    }
+
+    @Override
+    public boolean isUnacknowledged() {
+        return open && TcpInfo.isUnacknowledged(requireNonNull(wire));
     }
 
     @Override

@@ -142,6 +142,11 @@ public final class SimLink implements Link {
     }
 
     @Override
+    public boolean isUnacknowledged() {
+        return !remote.isPowered();
+    }
+
+    @Override
     public Identity identity() {
         return identity;
     }

@@ -11,10 +11,12 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancel-on-disconnect while order management holds every gateway's batches back. */
@@ -65,6 +67,23 @@ class HeldRequestsTest {
         assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
     }
 
+    /** The gateway has stopped reading her, so it would not hear her heartbeats either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOrdersOfAPausedTraderGoOnlyWithHerHost(boolean dies) {
+        hold(1);
+        for (int order = 0; order < 20_000; order++) {
+            alice.order(1, true, GTC);
+        }
+        hold(2);
+        if (dies) {
+            floor.desk.cutPower();
+        }
+        hold(8);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(dies ? 0 : 1);
+    }
+
     @Test
     void theLogonOfAClientThatHasGoneOustsNobody() {
         floor.world.network().cut(List.of(floor.gatewayHost), List.of(leader().host()));
@@ -81,14 +100,17 @@ class HeldRequestsTest {
 
     /** The client's host has died, so no close comes. */
     @ParameterizedTest
-    @ValueSource(strings = {"cut", "cut while following", "paused"})
-    void theLateLogonOfASilentClientOustsNobody(String fault) {
+    @CsvSource({"cut, 1100", "cut while following, 1100", "paused, 1100", "paused, 0", "on its way, 0"})
+    void theLateLogonOfASilentClientOustsNobody(String fault, long afterSuccessorMs) {
         if (!fault.equals("cut")) {
             floor.logOn(FIRST_ACCOUNT + 2, WATCHED);
         }
         TradingFloor.Raw dead = floor.connect(Keys.of(Scope.TRADE, "" + FIRST_ACCOUNT));
         if (fault.equals("paused")) {
+            floor.world.runFor(10 * World.MILLIS);
             floor.gatewayHost.pause();
+        } else if (fault.equals("on its way")) {
+            ((SimLink) dead.link()).stall(500 * World.MILLIS);
         } else {
             floor.world
                     .network()
@@ -100,7 +122,7 @@ class HeldRequestsTest {
                 TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000));
         floor.world.runFor(100 * World.MILLIS);
         Seat successor = floor.logOn(FIRST_ACCOUNT, TradingFloor.OTHER);
-        floor.world.runFor(1_100 * World.MILLIS);
+        floor.world.runFor(afterSuccessorMs * World.MILLIS);
         floor.world.network().mendAll();
         floor.gatewayHost.resume();
         floor.await("the late logon is answered", () -> !dead.messages.isEmpty());

@@ -64,10 +64,30 @@ class TraderPortTest {
         assertThat(replies).singleElement().isInstanceOf(OmsReply.Assets.class);
     }
 
+    /** A socket takes nothing more until a third of its buffer is free, which may take a steady reader minutes. */
+    @Test
+    void aTraderIsSlowOnlyOnceNothingThatWaitsForItShrinks() {
+        port.queuedBytes = Integer.MAX_VALUE;
+        port.outstandingBytes = 1_000;
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+        logOn().sendReportsAfter(ReportCursor.START);
+        for (int read = 0; read < 2; read++) {
+            floor.world.runFor(20 * World.SECONDS);
+            port.outstandingBytes--;
+        }
+        assertThat(port.messages).singleElement().isInstanceOf(TraderMessage.LoggedOn.class);
+
+        floor.world.runFor(31 * World.SECONDS);
+        assertThat(port.messages).last().asString().contains("nothing was read");
+    }
+
     private Session logOn() {
         var logon = new TraderMessage.Logon(
                 TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000);
-        Session session = floor.sessions().logOn(new Identity(Scope.TRADE, "" + FIRST_ACCOUNT, 1), logon, port);
+        Session session = floor.sessions()
+                .logOn(new Identity(Scope.TRADE, "" + FIRST_ACCOUNT, 1), logon, port, floor.gatewayNs());
         floor.await("it is logged on", () -> !port.messages.isEmpty());
         return session;
     }
@@ -77,6 +97,7 @@ class TraderPortTest {
         final List<Report.Kind> reports = new ArrayList<>();
         Point snapshot = Point.START;
         long queuedBytes;
+        long outstandingBytes;
 
         @Override
         public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
@@ -111,6 +132,11 @@ class TraderPortTest {
         @Override
         public long unreadBytes() {
             return 0;
+        }
+
+        @Override
+        public long outstandingBytes() {
+            return outstandingBytes;
         }
 
         @Override

@@ -54,6 +54,7 @@ final class TradingFloor {
     final Host desk;
 
     private @Nullable Gateway gateway;
+    private @Nullable Platform gatewayPlatform;
     private @Nullable Platform platform;
     private @Nullable TraderLoop loop;
 
@@ -70,10 +71,10 @@ final class TradingFloor {
         List<NodeConfig> nodes = new ArrayList<>(usual.nodes());
         nodes.add(new NodeConfig("watched", NodeConfig.GATEWAY, WATCHED, Path.of("watched")));
         ClusterConfig config = ClusterConfig.of(usual.id(), Shape.INSTRUMENTS, Shape.ACCOUNTS, tuning, nodes);
-        gatewayHost = world.addHost(
-                "watched",
-                (started, disk, scratchpad) -> gateway =
-                        new Gateway(started, config, "watched", Keys.of(Scope.NODE, "watched"), caller -> false));
+        gatewayHost = world.addHost("watched", (started, disk, scratchpad) -> {
+            gatewayPlatform = started;
+            gateway = new Gateway(started, config, "watched", Keys.of(Scope.NODE, "watched"), caller -> false);
+        });
         desk = world.addHost("desk", (started, disk, scratchpad) -> {
             platform = started;
             TraderLoop sessions = new TraderLoop(started);
@@ -100,6 +101,10 @@ final class TradingFloor {
 
     Sessions sessions() {
         return requireNonNull(gateway).sessions();
+    }
+
+    long gatewayNs() {
+        return requireNonNull(gatewayPlatform).nanoTime();
     }
 
     long scans() {
