@@ -3,11 +3,16 @@ package io.kestrel.fix;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import quickfix.Application;
 import quickfix.CompositeLogFactory;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
+import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.FixVersions;
 import quickfix.InvalidMessage;
@@ -52,6 +57,10 @@ final class Engine {
     private final long intervalMs;
     private long receivedMs;
     private long beatMs;
+    private long tickedMs;
+    /** For how long this connection's messages have had to wait, in all. Those behind them wait in its socket, unseen. */
+    private long waitedMs;
+
     private int farSequence;
     private int farRequests;
     private int logoutSequence;
@@ -67,6 +76,7 @@ final class Engine {
             throws ConfigError {
         this.logon = logon;
         this.clock = clock;
+        this.tickedMs = clock.steadyMs();
         SessionSettings settings = new SessionSettings();
         settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
@@ -111,6 +121,7 @@ final class Engine {
         try {
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
+            allowForWait(message.getHeader());
             if (isWorthQueueing(message)) {
                 timed().next(message);
             }
@@ -175,6 +186,8 @@ final class Engine {
     /** Sends heartbeats, and gives up on a silent trader. One whose {@code messagesWait} for their turn is not silent. */
     void tick(boolean messagesWait) {
         long nowMs = clock.steadyMs();
+        waitedMs += messagesWait ? nowMs - tickedMs : 0;
+        tickedMs = nowMs;
         if (messagesWait && nowMs - receivedMs >= intervalMs) {
             // The library cannot be told so, and sends no heartbeat once it has given up.
             if (session.isLoggedOn() && nowMs - beatMs >= intervalMs) {
@@ -220,6 +233,23 @@ final class Engine {
         String now = header.getOptionalString(SendingTime.FIELD).orElseThrow();
         header.setString(OrigSendingTime.FIELD, first.compareTo(now) < 0 ? first : now);
         return message.toString();
+    }
+
+    /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
+    private void allowForWait(Message.Header header) throws FieldNotFound {
+        if (waitedMs == 0 || !header.isSetField(SendingTime.FIELD)) {
+            return;
+        }
+        try {
+            LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
+            long ageMs = receivedMs - sent.toInstant(ZoneOffset.UTC).toEpochMilli();
+            if (ageMs > TimeUnit.SECONDS.toMillis(Session.DEFAULT_MAX_LATENCY) / 2) {
+                header.setUtcTimeStamp(
+                        SendingTime.FIELD, sent.plus(Duration.ofMillis(Math.min(ageMs, waitedMs))), true);
+            }
+        } catch (FieldException malformed) {
+            // The library rejects it.
+        }
     }
 
     /** The library would answer at once, even across a gap. As a Heartbeat it only takes its turn. */

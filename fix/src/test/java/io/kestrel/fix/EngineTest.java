@@ -84,6 +84,20 @@ class EngineTest {
     }
 
     @Test
+    void theTimeThatMessagesHaveWaitedForTheirTurnDoesNotMakeThemOld() {
+        for (int interval = 0; interval < 40; interval++) {
+            elapsedMs += 5_000;
+            engine.tick(true);
+        }
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 0).toString());
+        assertThat(sent()).doesNotContain("373=10");
+
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 330_000).toString());
+        assertThat(sent()).contains("373=10", "35=5");
+    }
+
+    @Test
     void aResendIsNeverDatedBeforeItsOriginal() {
         engine.send(Replies.news("Headline", "Text"));
         String stored = sent();
