@@ -114,7 +114,14 @@ class Session:
         wait_for("every request to be answered", lambda: not any(trader.unanswered() for trader in self.traders))
         for trader in self.traders:
             trader.settle()
+        self._drain()
+        reads = self._read_everywhere(
+            lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
+        numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
+        self.record.checkpoints.append(
+            Checkpoint(numbers, readers.balances(self.cluster), reads, len(self.record.transfers)))
 
+    def _drain(self):
         def drained(status):
             streams, layout = {stream["name"]: stream for stream in status["streams"]}, self.record.layout
             return (all(name in streams and streams[name]["published_id"] == streams[name]["last_id"]
@@ -125,11 +132,6 @@ class Session:
                             for name in layout.names("results") for group in layout.names("oms")))
 
         self.observers.await_status("the streams, their tails and the ledgers to drain", drained)
-        reads = self._read_everywhere(
-            lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
-        numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
-        self.record.checkpoints.append(
-            Checkpoint(numbers, readers.balances(self.cluster), reads, len(self.record.transfers)))
 
     def _trim(self):
         """Lets the trim take everything so far, then holds it again."""
@@ -154,9 +156,10 @@ class Session:
         self._stop_traders()
         for trader in self.traders:  # Together they would keep each other from sending heartbeats.
             trader.close_out()
-        record.ledgers = readers.ledgers(self.cluster, record.layout)
         record.statements = readers.statements(self.cluster, self.started)
         self.days.close_out()
+        self._drain()  # A statement can add a closing to the changes.
+        record.ledgers = readers.ledgers(self.cluster, record.layout)
         record.elections = self.cluster.elections()
         record.kafka = readers.kafka(self.cluster, self.options.kafka, self.streams)
         record.verify = readers.verify(self.cluster)
