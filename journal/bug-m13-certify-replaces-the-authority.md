@@ -7,4 +7,4 @@ node named, `certify` looked only at whether a certificate's file was there, alt
 
 **Fix.** No authority is made while its key or any node's certificate is there. An expired or unreadable certificate counts as none.
 
-**Tests.** `CertificatesTest`.
+**Tests.** `CertificatesTest`, and `CertifyTest` for the command.

@@ -13,7 +13,8 @@ dials both. `RollWatch` keeps a link to each group that a replica or gateway may
 **Options.** The first fix only passed a new file to links that were opened later. Passing a roll to every client class would have changed their public constructors, so a link
 finds it through its platform, by the list that it was given. Finding it by a shared name could join two groups into one.
 
-**Tests.** `CallerTest.aLinkThatIsOpenedAfterEveryMemberWasReplacedFindsTheGroup` and `anOpenLinkFindsAGroupThatHasMovedWholeByTheFile`; `FileWatchTest.aMovedMemberIsPassedOn`; `RollWatchTest`.
+**Tests.** `CallerTest.aLinkThatIsOpenedAfterEveryMemberWasReplacedFindsTheGroup` and `anOpenLinkFindsAGroupThatHasMovedWholeByTheFile`; `FileWatchTest.aMovedMemberIsPassedOn`; `RollWatchTest`;
+`MaintenanceTest.runningProcessesFindAGroupThatHasMovedWhole`.
 
 **Cost.** One more idle link from a replica to each node of the groups that it may publish to, and from a gateway to each matching node. Your own programs still need the
 new addresses when a group moves whole.

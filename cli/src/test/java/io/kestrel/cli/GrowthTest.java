@@ -50,6 +50,9 @@ class GrowthTest {
 
             String oldFile = Files.readString(Cluster.fileIn(dir));
             local.ok("add-group bus");
+            try (Cluster grown = local.open()) {
+                assertThat(grown.status(TestCluster.PATIENCE).leader("bus-2")).isPresent();
+            }
             String grownFile = Files.readString(Cluster.fileIn(dir));
             Files.writeString(Cluster.fileIn(dir), oldFile);
             local.run("add-group bus").failedWith(1, "the cluster has bus-2");

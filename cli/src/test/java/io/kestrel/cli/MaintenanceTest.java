@@ -115,6 +115,21 @@ class MaintenanceTest {
     }
 
     @Test
+    void runningProcessesFindAGroupThatHasMovedWhole() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1");
+                SteadyTrading trading = new SteadyTrading(local)) {
+            Path file = Cluster.fileIn(dir);
+            String old = local.process("matching-1-a").node().address().toString();
+            local.ok("stop matching-1-a");
+            Files.writeString(file, Files.readString(file).replace(old, "127.0.0.1:" + (local.port() + 70)));
+
+            local.ok("start matching-1-a");
+
+            trading.verify();
+        }
+    }
+
+    @Test
     void aGroupThatCannotProveItsLogsWaitsForAForcedAdmission() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("");
                 SteadyTrading trading = new SteadyTrading(local);

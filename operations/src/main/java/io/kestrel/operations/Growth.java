@@ -123,9 +123,7 @@ public final class Growth {
             }
         }
         Creation.format(grown, nodes);
-        for (NodeConfig node : nodes) {
-            grown.process(node.name()).start();
-        }
+        new Startup(grown).startGroup(nodes);
         Setup.run(grown);
         return true;
     }

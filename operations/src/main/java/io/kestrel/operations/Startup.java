@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +51,18 @@ final class Startup {
         return cluster.status();
     }
 
+    /** Starts a new group, and returns once all its members answer and one leads. */
+    void startGroup(List<NodeConfig> members) throws IOException {
+        for (NodeConfig member : members) {
+            NodeProcess process = cluster.process(member.name());
+            started.add(process);
+            process.start();
+        }
+        require(status -> members.stream()
+                .allMatch(member -> status.node(member.name()).replica() != null
+                        && status.leader(member.group()).isPresent()));
+    }
+
     /** A halted venue is not meant to trade yet, as after a restore that loses data. */
     private void requireFlow() throws IOException {
         if (stuck(cluster.status()).isEmpty()
@@ -68,12 +81,21 @@ final class Startup {
         }
     }
 
-    /** A stream that waits for {@code repair-bus} is left out: that needs the nodes, and so comes after this. */
-    private static String stuck(ClusterStatus status) {
+    /** A stream that waits for {@code repair-bus} is left out: that needs the nodes, and so comes after this. So are trades then, which wait for their results. */
+    static String stuck(ClusterStatus status) {
+        boolean resultsAwaitRepair = status.streams().stream()
+                .anyMatch(stream -> Streams.kind(stream.name()).equals("results") && awaitsRepair(stream));
         return status.streams().stream()
-                .filter(stream -> !stream.stuck().isEmpty() && !stream.stuck().contains(", but it is trimmed through "))
+                .filter(stream -> !stream.stuck().isEmpty() && !awaitsRepair(stream))
+                .filter(stream -> !(resultsAwaitRepair
+                        && Streams.kind(stream.name()).equals("trades")
+                        && !stream.stuck().contains("ALARM")))
                 .map(stream -> "\n  " + stream.name() + " is stuck: " + stream.stuck())
                 .collect(Collectors.joining());
+    }
+
+    private static boolean awaitsRepair(ClusterStatus.StreamState stream) {
+        return stream.stuck().contains(", but it is trimmed through ");
     }
 
     private boolean hasLeaders(ClusterStatus status) {
