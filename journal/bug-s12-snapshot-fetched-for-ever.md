@@ -9,7 +9,16 @@ Suspected by a model that read the code of 0.3.0, and confirmed in the simulator
 **Fix.** A fetch of the same snapshot goes on from where it was, over any link. It is given up after 4 s without an offer, or at a forced admission. Until then
 the node does not stand, but it lacks committed entries and could not win.
 
-**What is left.** A leader keeps its log in memory, and at four times `snapshot_every_bytes` takes a new snapshot whoever is fetching the last. A follower whose every fetch
-lasts that long starts again until the load eases. Closing that means slowing the venue for one follower, or serving the log from disk. Neither was built.
+A leader also took a new snapshot once its log held four times `snapshot_every_bytes`, whoever was fetching the last, so under load a long fetch never ended. It now keeps as much
+more log as its snapshot is large. That is enough for any follower that fetches faster than the log grows, and a slower one could never catch up. The memory of a log file
+that is deleted is freed at once, since there can now be gigabytes of it.
 
-**Tests.** `LongFetchTest`, of which `itEndsUnderALoadThatOutgrowsTheKeptLog` is expected to fail.
+**Options.** Keeping the old snapshot open would let a fetch end, but the follower would lack the log after it, and fetch the next. Serving the log from disk needs no memory,
+but is a second way of sending entries, beside the one that elections rest on.
+
+**What is left.** The longer log takes only memory that the state and a snapshot could not need, so a leader whose tables are nearly full gives up as before. So does one whose
+follower has far more untrimmed output to fetch than state. A larger `snapshot_every_bytes`, or less load, ends either.
+
+**Cost.** Beside such a follower, the leader's own restart has more to replay.
+
+**Tests.** `LongFetchTest`, of which `itEndsAlsoIfTheLeaderHasNoMemoryToSpare` is expected to fail.

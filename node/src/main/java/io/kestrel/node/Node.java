@@ -152,6 +152,7 @@ public final class Node {
     /** Says how much memory this node's state may take. Order management's capacities fit the smallest of these. */
     public Node withStateBytes(long bytes) {
         memory.setStateBytes(bytes);
+        replica.setMemoryBytes(bytes);
         return this;
     }
 

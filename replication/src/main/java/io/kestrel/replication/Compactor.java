@@ -22,6 +22,7 @@ final class Compactor {
     private long dueAfterBytes;
     private long dueAtSpentNs;
     private long heldUntilNs;
+    private long memoryBytes;
     private boolean wanted;
 
     Compactor(
@@ -36,6 +37,10 @@ final class Compactor {
         this.turns = turns;
         heldUntilNs = platform.nanoTime();
         drawThresholds();
+    }
+
+    void setMemoryBytes(long bytes) {
+        memoryBytes = bytes;
     }
 
     void requestSnapshot() {
@@ -56,12 +61,17 @@ final class Compactor {
         }
         long everyBytes = settings.snapshotEveryBytes();
         long snapshotIndex = snapshots.valid().index();
-        boolean patient = log.bytesAfter(log.baseIndex()) < 4 * everyBytes;
+        long keptBytes = log.bytesAfter(log.baseIndex());
+        boolean patient = keptBytes < 4 * everyBytes;
+        boolean keepsForFollowers = keptBytes < 4 * everyBytes + fetchAllowanceBytes();
         boolean due = applier.cost.spentNs() >= dueAtSpentNs
                 || log.position(appliedIndex) - log.position(snapshotIndex) >= dueAfterBytes
                 || (log.isScattered() && appliedIndex > snapshotIndex);
         // A new snapshot would send a follower that is fetching the last one back to its start.
-        boolean awaited = patient && neededAfter <= snapshotIndex;
+        boolean awaited = keepsForFollowers && neededAfter <= snapshotIndex;
+        if (awaited) {
+            history.excuse(fetchAllowanceBytes());
+        }
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
         due = due && (!patient || (snapshots.hasRested() && !applier.isFarBehind() && turns.isFree()));
@@ -86,7 +96,17 @@ final class Compactor {
             turns.keep();
         }
         // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
-        history.store.compactThrough(patient ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+        history.store.compactThrough(
+                keepsForFollowers ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+    }
+
+    /**
+     * A follower that can keep up at all fetches faster than the log grows, so the log grows by less than a snapshot's size
+     * meanwhile. It takes only the memory that is left by the state, and by the 9/8 of it that a snapshot can hold.
+     */
+    private long fetchAllowanceBytes() {
+        long bytes = snapshots.validBytes();
+        return memoryBytes == 0 ? bytes : Math.max(0, Math.min(bytes, memoryBytes - bytes * 17 / 8));
     }
 
     private boolean isHeld() {

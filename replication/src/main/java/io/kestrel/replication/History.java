@@ -14,6 +14,8 @@ final class History {
 
     private final Settings settings;
     private long commitIndex;
+    private long excusedAfterIndex;
+    private long excusedBytes;
 
     History(Settings settings, Store store, Snapshots snapshots, long incarnation) {
         this.settings = settings;
@@ -77,8 +79,16 @@ final class History {
         return store.syncAgeNs(nowNs) > settings.stuckDiskNs();
     }
 
+    /** Lets the log grow by so much more until the next snapshot, which is being put off on purpose. */
+    void excuse(long bytes) {
+        excusedAfterIndex = snapshots.valid().index();
+        excusedBytes = bytes;
+    }
+
     /** Whether snapshots have fallen so far behind that the log must stop growing. */
     boolean isFull() {
-        return log.bytesAfter(snapshots.valid().index()) > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
+        long index = snapshots.valid().index();
+        long bytes = log.bytesAfter(index) - (index == excusedAfterIndex ? excusedBytes : 0);
+        return bytes > Math.max(8 * settings.snapshotEveryBytes(), 64 << 20);
     }
 }

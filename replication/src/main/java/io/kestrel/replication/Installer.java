@@ -190,7 +190,8 @@ final class Installer {
             history.restartAfter(snapshot);
             restored = null;
             partial = null;
-            // The leader counts on no follower that is fetching, and need not wait for its next heartbeat to know better.
+            // The leader counts on no follower that is fetching, and need not wait for its next heartbeat to know
+            // better.
             peers.reply(link, new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing()));
             platform.log("installed a snapshot at " + snapshot.index());
         });

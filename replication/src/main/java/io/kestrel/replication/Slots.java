@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,8 @@ final class Slots {
             free.addLast(slot);
         } else {
             delete(slot.file());
+            // The collector seldom looks at a buffer that has lived this long.
+            worker.run(() -> BufferUtil.free(slot.memory()), () -> {});
         }
     }
 

@@ -24,6 +24,7 @@ final class Snapshots {
     private final Worker worker;
     private final StateMachine machine;
     private Snapshot valid = Snapshot.NONE;
+    private long validBytes;
     private boolean readingImage;
     private WritePace pace;
     private long restedNs;
@@ -50,6 +51,9 @@ final class Snapshots {
             try {
                 valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine);
                 idOnDisk = valid.id();
+                try (Disk.File file = disk.open(SnapshotFile.VALID)) {
+                    validBytes = file.size();
+                }
                 platform.log("read the snapshot at " + valid.index() + " in "
                         + (platform.nanoTime() - restedNs) / 1_000_000 + " ms");
             } catch (SnapshotFile.DamagedException e) {
@@ -61,6 +65,10 @@ final class Snapshots {
 
     Snapshot valid() {
         return valid;
+    }
+
+    long validBytes() {
+        return validBytes;
     }
 
     Snapshot reload() throws IOException {
@@ -244,6 +252,7 @@ final class Snapshots {
                             },
                             () -> {
                                 valid = snapshot;
+                                validBytes = size;
                                 ifCurrent(() -> {
                                             owner = null;
                                             done.run();

@@ -75,9 +75,25 @@ class LongFetchTest {
         assertThat(scenario.statusOf(leader).keepingUp()).hasSize(2).doesNotContain(empty.name());
     }
 
-    /** The log is in memory, so the leader cannot keep it for as long as the fetch takes. */
     @Test
     void itEndsUnderALoadThatOutgrowsTheKeptLog() {
+        assertThat(appliedUnderLoad()).isPositive();
+        assertThat(scenario.logOf(empty))
+                .filteredOn(line -> line.startsWith("installed a snapshot"))
+                .hasSize(1);
+    }
+
+    /** The log is in memory, so this leader cannot keep it for as long as the fetch takes. */
+    @Test
+    void itEndsAlsoIfTheLeaderHasNoMemoryToSpare() {
+        leader.limitMemory(5_000_000);
+
+        long appliedIndex = appliedUnderLoad();
+
+        KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+    }
+
+    private long appliedUnderLoad() {
         for (long endNs = scenario.world.nowNs() + 4 * World.SECONDS; scenario.world.nowNs() < endNs; ) {
             scenario.trade(500);
         }
@@ -85,7 +101,7 @@ class LongFetchTest {
 
         empty.host().disk().setSlow(false);
         scenario.awaitLog(empty, "readmitted");
-        KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+        return appliedIndex;
     }
 
     private void requireAnEndDespite(Consumer<Replica> fault) {

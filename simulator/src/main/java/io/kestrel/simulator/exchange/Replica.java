@@ -92,6 +92,11 @@ public final class Replica {
         stopping = true;
     }
 
+    /** Tells a running node how much memory its state may take. */
+    public void limitMemory(long bytes) {
+        requireNonNull(node).withStateBytes(bytes);
+    }
+
     /** The present state of a running node, for reading. */
     public Machine machine() {
         return requireNonNull(node).machine();
