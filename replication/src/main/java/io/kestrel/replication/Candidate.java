@@ -104,7 +104,9 @@ final class Candidate implements Role {
         return history.store.isAdmitted()
                 && !peers.isElsewhere(settings.name())
                 && grants.entrySet().stream()
-                                .filter(grant -> grant.getValue().admitted() && !elsewhere.contains(grant.getKey()))
+                                .filter(grant -> grant.getValue().admitted()
+                                        && !elsewhere.contains(grant.getKey())
+                                        && history.counts(grant.getKey()))
                                 .count()
                         >= history.membership.majority();
     }

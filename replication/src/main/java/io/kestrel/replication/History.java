@@ -42,6 +42,11 @@ final class History {
         commitIndex = Math.max(commitIndex, index);
     }
 
+    /** Whether a member may be part of a majority yet. */
+    boolean counts(String name) {
+        return membership.counts(name, commitIndex);
+    }
+
     /** Only a forced admission can give up what was committed. */
     void forgetCommits() {
         commitIndex = 0;

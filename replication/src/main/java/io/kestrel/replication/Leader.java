@@ -50,6 +50,9 @@ final class Leader implements Role {
     private long checkIndex;
     private long commandIndex;
 
+    /** What the last check says is committed. A node that restarts learns from that whether a new member counts. */
+    private long loggedCommitIndex;
+
     private long nextCheckNs;
     private long caughtUpNs;
     private boolean endorsed;
@@ -155,7 +158,8 @@ final class Leader implements Role {
         if (nowNs - nextCheckNs >= 0
                 && checkIndex <= history.commitIndex()
                 && !succession.isYielding()
-                && agreement.confirmed().index() < Math.max(commandIndex, firstIndex)) {
+                && (agreement.confirmed().index() < Math.max(commandIndex, firstIndex)
+                        || loggedCommitIndex < history.membership.joinedAt())) {
             appendCheck();
         }
         boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;
@@ -366,10 +370,10 @@ final class Leader implements Role {
     }
 
     private long syncedByMajority(long index, long own) {
-        int holders = own >= index ? 1 : 0;
+        int holders = own >= index && history.counts(settings.name()) ? 1 : 0;
         for (int i = 0; i < followers.size(); i++) {
             Progress follower = followers.get(i);
-            if (follower.standing.admitted() && follower.syncedIndex >= index) {
+            if (follower.standing.admitted() && follower.syncedIndex >= index && history.counts(follower.name)) {
                 holders++;
             }
         }
@@ -377,9 +381,9 @@ final class Leader implements Role {
     }
 
     private boolean hasMajority(Predicate<Progress> agrees) {
-        int count = 1;
+        int count = history.counts(settings.name()) ? 1 : 0;
         for (int i = 0; i < followers.size(); i++) {
-            count += agrees.test(followers.get(i)) ? 1 : 0;
+            count += agrees.test(followers.get(i)) && history.counts(followers.get(i).name) ? 1 : 0;
         }
         return count >= history.membership.majority();
     }
@@ -412,7 +416,8 @@ final class Leader implements Role {
     }
 
     private long appendCheck() {
-        Check check = new Check(agreement.confirmed(), history.commitIndex());
+        loggedCommitIndex = history.commitIndex();
+        Check check = new Check(agreement.confirmed(), loggedCommitIndex);
         return noteCheck(append(Entry.CHECK, Check.CODEC.encode(check)));
     }
 

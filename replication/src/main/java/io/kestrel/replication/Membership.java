@@ -27,6 +27,11 @@ final class Membership {
     private List<Member> current;
     private boolean binding;
 
+    /** The last change, if it added a member to an even number of them: its index, or 0, and who that was. */
+    private long joinedAt;
+
+    private String joiner = "";
+
     Membership(List<Member> configured, Snapshot snapshot, Log log) {
         this.configured = configured;
         this.current = configured;
@@ -58,6 +63,19 @@ final class Membership {
 
     int majority() {
         return current.size() / 2 + 1;
+    }
+
+    /**
+     * Whether a member may be part of a majority. Until an addition is committed, a majority of the earlier members is
+     * needed too. Otherwise old disks could leave them all unaware of it, and they would elect a leader as "all members".
+     */
+    boolean counts(String name, long commitIndex) {
+        return commitIndex >= joinedAt || !name.equals(joiner);
+    }
+
+    /** The entry whose commit makes every member {@link #counts count}, or 0. */
+    long joinedAt() {
+        return joinedAt;
     }
 
     /** The member's place in the list, or -1. */
@@ -104,5 +122,23 @@ final class Membership {
         current =
                 byIndex.isEmpty() ? configured : byIndex.lastEntry().getValue().members();
         binding = !byIndex.isEmpty() && byIndex.lastEntry().getValue().binding();
+        joinedAt = 0;
+        long sinceIndex = 0;
+        for (var earlier : byIndex.descendingMap().entrySet()) {
+            List<Member> members = earlier.getValue().members();
+            if (members.size() != current.size()) {
+                // Any majority of an even number includes a majority of all but one of them.
+                if (members.size() < current.size() && current.size() % 2 == 1) {
+                    joinedAt = sinceIndex;
+                    joiner = current.stream()
+                            .filter(member -> !member.isNamedIn(members))
+                            .findFirst()
+                            .orElseThrow()
+                            .name();
+                }
+                return;
+            }
+            sinceIndex = earlier.getKey();
+        }
     }
 }

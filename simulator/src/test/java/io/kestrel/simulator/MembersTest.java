@@ -244,6 +244,55 @@ class MembersTest {
     }
 
     @Test
+    void aJoinerDoesNotCommitItsOwnAddition() {
+        Machine next = addJustAsTheOtherDies();
+
+        site.world.runFor(3 * World.SECONDS);
+
+        assertThat(b.status().commitIndex()).isLessThan(b.status().lastIndex());
+        assertThat(Stream.of(next, b)).noneMatch(Machine::leads);
+        c.start();
+        handOver(next, next, b, c);
+    }
+
+    @Test
+    void andTheGroupGoesOnIfTheDeadMemberReturnsEmpty() {
+        Machine next = addJustAsTheOtherDies();
+        site.world.runFor(3 * World.SECONDS);
+
+        c.host.disk().restore(SimDisk.Backup.EMPTY, "a new disk");
+        c.start();
+
+        handOver(next, next, b, c);
+    }
+
+    @Test
+    void onceThatIsCommittedItCountsAlsoAfterRestarts() {
+        Machine next = replaceA();
+        site.world.runFor(World.SECONDS);
+        Stream.of(next, b, c).forEach(machine -> machine.host.crash());
+
+        Stream.of(next, c).forEach(Machine::start);
+
+        handOver(next, next, c);
+    }
+
+    private Machine addJustAsTheOtherDies() {
+        handOver(b, a, b, c);
+        a.host.crash();
+        change(b, b, c);
+        Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+        invite(b, next);
+        site.await("the replacement follows", () -> next.follows(b));
+        site.world.runFor(World.SECONDS);
+        long seenIndex = b.status().lastIndex();
+        c.host.crash();
+        var unused = b.control(call -> new NodeMessage.ChangeMembers(call, rollOf(next, b, c), seenIndex));
+        assertThat(b.status().members()).contains(next.member);
+        return next;
+    }
+
+    @Test
     void anInvitedNodeJoinsBesideADeadMember() {
         handOver(b, a, b, c);
         a.host.crash();
