@@ -11,7 +11,7 @@ An offset was turned into an ID by whatever lay there now.
 **Fix.** There are three parts.
 
 - *A refill puts no later ID at any offset.* Before it writes, a leader commits to its own group's log where the topic's tail lies (`Bookmarks`, under rules 4).
-  One that finds fewer fences than the log remembers makes them again first. So an old offset leads at worst to repeats, whenever it is committed or read.
+  One that finds fewer fences than the log remembers uses up their offsets first, with aborted records. So an old offset leads at worst to repeats, whenever it is committed or read.
 - *An offset keeps its meaning.* Before anything is trimmed by an offset, a row of `positions` (`Sighting`) records it, its ID and the topic's leader epoch.
   A new offset counts only as far as the end of its own leader epoch, or of the row's if it has none, since a log is cut only between epochs.
 - *An offset that lies beyond its consumer's next message is moved back*: before a repair skips, after each fence, and every 5 s.
@@ -19,6 +19,9 @@ An offset was turned into an ID by whatever lay there now.
 The first fix had only the last two. They left a consumer that started in the quarter second before the move, and a late commit without a leader epoch.
 
 It also went on counting a group that was reset to the topic's first offset at its old ID, which a model that tested it found. Such a group now holds the whole topic again.
+
+The refill at first made one fence for every two lost offsets. Two models that tested it deleted a topic with 20,000 foreign records, and output waited for 10,000 fences.
+One transaction now uses up 2,000 offsets. A new topic is filled like any other, since its groups' offsets may have outlived the old one.
 
 | Option | Outcome |
 | --- | --- |
@@ -33,5 +36,5 @@ stream's whole history, while output waits. It was not built. Such a consumer's 
 
 **Cost.** One more commit before a leader's first write to Kafka. Up to four rows a second for each stock consumer. One that commits without an epoch around a change of broker may get repeats.
 
-**Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
-the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.
+**Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, `aNewTopicMakesUp...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
+the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFences...`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.

@@ -1,14 +1,29 @@
 # K10: with the documented rights, a lost transactional ID stopped output for ten minutes or for good
 
-Found by a model that tested release 0.3.0 on real brokers.
+Found by a model that tested release 0.3.0 on real brokers. **One case is open**: a transaction that hangs under the lost ID.
 
 **How it showed.** A power cut took Kafka's transaction log, which it does not sync. The old producer could then be shut out only with `Alter` on the cluster, which the manual called optional.
 
-**Cause.** Only a marker ends a transaction that the coordinator has forgotten, and writing one directly takes that right. No other request can do it.
+**Cause.** The coordinator writes no marker for a producer that it has forgotten, and writing one directly takes that right. Without it the fence waited until the old connection must have closed.
 
-**Fix.** `up` and `setup` ask Kafka for our rights on the cluster, and refuse without it. Nodes may have other credentials, so each asks too, and `status` names the lack.
-A running cluster goes on without it, as before.
+**Fix.** A writer goes on only while the log ends with its own records, and [its batches expire](bug-k4-delayed-batch-lands.md). So 10 s after another fence has moved the end, it can add nothing.
+The fence reads that from the log (`LostProducers`): behind the lost producer's last batch lies either a marker of ours that is so old, or a message of a leader that has waited already.
+So later leaders do not wait again. `up` and `status` name a missing right.
 
-**Cost.** The right also lets its holder change ACLs. An upgrade must grant it before the next `up` or `setup`.
+The first fix had `up` refuse without the right. That left every running cluster as it was, and made an upgrade ask for a right that can change ACLs.
 
-**Test.** The end of `KafkaHazardTest.withoutTheRightToAlterTheClusterALostProducerIsWaitedOut`.
+**What it assumes.** The broker's clock, as expiry does. And a writer of this release: one of 0.3.0 stamps a batch when it sends it, so a pause just before that escapes the wait.
+During an upgrade it could then add a repeat, which is an alarm, if its broker stayed up while the coordinator lost the ID. `models/batches.pml` has only the direct marker.
+
+**Open.** If the power fails between a fence's anchor and its marker, and also takes the whole transactional ID, the anchor's transaction hangs and readers see nothing behind it.
+A real cut takes the ID only while it is too new to have been written back. Output resumes by itself once the right is granted. No request that needs fewer rights ends it:
+
+| Tried on paper | Why not |
+| --- | --- |
+| A batch under the lost producer ID, with a higher epoch | `ProducerAppendInfo` refuses one outside the open transaction, and one inside it ends nothing |
+| Have the coordinator take the producer ID back | It issues only new ones |
+| Wait for the producer to expire | A partition keeps one whose transaction is open |
+| Delete the topic | It may hold what a consumer has not read and the nodes have trimmed |
+| Fence without an anchor | Every batch's safety after a cut log would then rest on the clock alone |
+
+**Tests.** In `KafkaHazardTest`: the two that begin `withoutTheRightToAlter`, and `aTransactionThatHangsUnderALostId...`, which expects the open case to fail.

@@ -11,6 +11,8 @@ to a member that misses strictly fewer. One flag for all of Kafka would not tell
 
 A leader misses a broker after three rounds. A follower doubts it after two, and for 3 s more, so that a broker's own death or pause moves no leader.
 
-**Cost.** A leader also gives way, once, over a broker that leads nothing. Releases up to 0.3.0 report no broker, so during an upgrade an outage of Kafka can cause one needless handover.
+A node that has never heard Kafka knows no broker, and reports "Kafka". A model that read the fix saw that this did not count as more than a follower's one broker. It now does.
+
+**Cost.** A leader also gives way, once, over a broker that leads nothing, or if it started while all of Kafka was away. Releases up to 0.3.0 report no broker, so during an upgrade an outage of Kafka can cause one needless handover.
 
 **Tests.** `HearingTest`, and the end of `KafkaStaleBrokerTest.aBrokerThatLeadsNothingAndCannotBeReachedIsNamedAndHoldsNoTrim`.

@@ -10,7 +10,8 @@ Found by a model that tested release 0.3.0 on real brokers.
 
 **Cost.** Each trade is decoded once more, as on the built-in bus. Trades wait while the results' topic cannot be read.
 
-**Open.** A model that tested this fix found a stall that it brought. If a results topic is empty and its matching group has trimmed everything and is idle, one kept trade of that group
-holds back its whole trades stream. The reader cannot tell that topic from one that is about to be refilled. No fix has been tried, and there is no test yet.
+A model that tested this fix found a stall that it brought. If a results topic was empty and its matching group had trimmed everything and was idle, one kept trade of that group
+held back its whole trades stream. Only the sender can tell such a topic from one that is about to be refilled. So a publisher that finds its topic behind its trim point
+now writes that point to `positions` (`GoneMark`), and trades do not wait for results up to it. Order management reads the row only while the topic lacks what it has applied.
 
-**Test.** `KafkaClusterTest.lostTradesAreNotPublishedAgainBeforeTheirResults`.
+**Tests.** `KafkaClusterTest.lostTradesAreNotPublishedAgainBeforeTheirResults` and `KafkaBusTest.aSourceSaysThatNothingIsToCome...`.

@@ -20,4 +20,5 @@ for proof that nothing in it was its own, and keeps the alarm meanwhile. Either 
 Until one comes, no result is owed that the bus could supply. The machine is unchanged, so this works under every version of the rules. A command that moves the cursor
 would have needed new rules, and an operator.
 
-**Tests.** `KafkaClusterTest.aNewGroupAndASkippedConsumerGetPastARepairsGapInTheMiddleOfATopic` and `aGroupGetsPastAGapOnlyIfNoneOfItsResultsWasInIt`.
+**Tests.** In the first, results name their groups, so that only the setup can take the new group over the gap.
+`KafkaClusterTest.aNewGroupAndASkippedConsumerGetPastARepairsGapInTheMiddleOfATopic` and `aGroupGetsPastAGapOnlyIfNoneOfItsResultsWasInIt`.

@@ -51,7 +51,7 @@ Each is real: the model writes a duplicate or a deposed leader's record without 
 | A power cut erases the marker | Connect before fencing, write on that connection alone, and never repeat a batch. The restart closes it | `RECONNECTS` |
 | A power cut reissues an epoch | Ask again until the epoch is above the partition's | `ANY_EPOCH` |
 | The broker forgets the producer, and then takes any epoch and sequence | The same connection rule: a broker closes an idle connection after 10 minutes, and forgets after a day. The test sends the old batch on a new connection too, and the broker takes it | `STAYS_OPEN` |
-| Epochs overflow, or the ID is lost, and the new producer ID fences nobody | Mark an epoch from 32,700 on as the old ID's last. Shut out any other live ID directly, or wait until its connection must have closed | `ONE_PRODUCER` |
+| Epochs overflow, or the ID is lost, and the new producer ID fences nobody | Mark an epoch from 32,700 on as the old ID's last. Shut out any other live ID directly, or wait until its batches have expired | `ONE_PRODUCER` |
 
 The connection rule is why Kafka's own producer cannot be used: it reconnects and repeats.
 
@@ -197,7 +197,7 @@ marker takes the coordinator for stuck. It goes on under the spare ID, which is 
 - **The last record of a batch carries the epoch.** A quorum round cannot stop a cluster from before a restore, which has a
   quorum of its own. It sees the later generation at the tail, and then stops fencing.
 - **Readers search for an ID.** They used to jump by the difference in IDs, trusting that IDs skip nothing. A repair breaks that,
-  and the same jump chose what to delete. The difference is now only a guess in a binary search.
+  and the same jump chose what to delete. The difference is now only a guess in a binary search among [the topic's own messages](bug-k12-repeat-misleads-deletion.md).
 - **Names and positions have a topic each.** Group offsets let a stock consumer hold the trim, but they expire. Names are synced
   at every write. Positions are not, since that would put a sync in the brokers' replication several times a second.
 - **Records are stamped by the broker's clock**, read from the marker. This needs no change to an existing topic.

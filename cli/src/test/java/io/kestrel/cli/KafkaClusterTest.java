@@ -141,11 +141,18 @@ class KafkaClusterTest {
     @Test
     void aNewGroupAndASkippedConsumerGetPastARepairsGapInTheMiddleOfATopic(@TempDir Path folder) throws IOException {
         try (var test = new TestCluster(folder.resolve("cluster"))) {
-            Cluster.create(test.dir(), layout(test.port()).replicas(1)).close();
+            Cluster.create(test.dir(), layout(test.port()).replicas(1).omsGroups(2))
+                    .close();
             Path file = Cluster.fileIn(test.dir());
             Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
             test.ok("up");
             test.ok("register-consumer --stream " + RESULTS + " hold");
+            // From here on results name their groups, so none proves to a new group that the gap had nothing for it.
+            test.ok("add-accounts --from 22 --to 22 --oms-group 2");
+            test.ok("deposit --account 22 --asset 1 --amount 1000 --id stock");
+            try (Cluster cluster = test.open()) {
+                sell(cluster, 10);
+            }
             test.ok(Tapes.load(folder, 200, 1));
             try (Cluster cluster = test.open();
                     var admin = kafka.admin()) {
@@ -184,7 +191,7 @@ class KafkaClusterTest {
 
             test.awaitStatus("the new group to read", status -> {
                 ClusterStatus.StreamState results = status.stream(RESULTS).orElseThrow();
-                return results.consumers().contains(new BusCall.Cursor("oms-2", results.lastId()));
+                return results.consumers().contains(new BusCall.Cursor("oms-3", results.lastId()));
             });
         }
     }
@@ -228,10 +235,15 @@ class KafkaClusterTest {
     }
 
     @Test
-    void aGroupRemembersThroughASnapshotHowManyFencesItsTopicHad(@TempDir Path folder) throws IOException {
+    void aGroupRemembersThroughASnapshotHowManyFencesItsTopicHadAndWhoReadsIt(@TempDir Path folder) throws IOException {
         try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
                 Cluster cluster = test.open()) {
             var topic = new TopicPartition("kestrel." + cluster.config().id() + "." + RESULTS, 0);
+            test.ok("register-consumer --stream " + RESULTS + " risk");
+            Predicate<ClusterStatus> isHeld = status -> status.stream(RESULTS)
+                    .filter(results -> results.consumers().contains(new BusCall.Cursor("risk", 0)))
+                    .isPresent();
+            test.awaitStatus("the name", isHeld);
             // Another's fence takes two offsets, and so does the leader's next.
             for (int fences = 0; fences < 10; fences++) {
                 Stranger.fence(cluster.kafka(), RESULTS);
@@ -257,6 +269,7 @@ class KafkaClusterTest {
                             .filter(results -> results.publishedId() == lastId)
                             .isPresent());
             assertThat(StockConsumer.lastOffset(kafka.bootstrap(), topic)).isGreaterThanOrEqualTo(lastOffset);
+            test.awaitStatus("the name to be put back", isHeld);
         }
     }
 

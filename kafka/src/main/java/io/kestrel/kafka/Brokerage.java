@@ -1,6 +1,5 @@
 package io.kestrel.kafka;
 
-import io.kestrel.client.KestrelException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,8 +15,8 @@ import org.apache.kafka.common.errors.TimeoutException;
  * @param mayAbort whether we may end a transaction that the coordinator has lost, as {@link Fence} must
  */
 record Brokerage(int known, List<BrokerSettings> answered, List<Node> silent, boolean mayAbort) {
-    private static final String NO_RIGHT = "Kestrel lacks the right to Alter Kafka's cluster, so a power cut that takes"
-            + " a transactional ID could stop output for good";
+    private static final String NO_RIGHT = "Kestrel lacks the right to Alter Kafka's cluster, so if a power cut in the"
+            + " middle of a fence takes its transactional ID, output waits until the right is granted";
 
     static Brokerage of(Brokers brokers, Collection<Node> known) {
         List<BrokerSettings> answered = new ArrayList<>();
@@ -42,9 +41,6 @@ record Brokerage(int known, List<BrokerSettings> answered, List<Node> silent, bo
 
     void require(int replicas) {
         answered.forEach(broker -> broker.require(replicas));
-        if (!mayAbort) {
-            throw new KestrelException(NO_RIGHT);
-        }
     }
 
     List<String> notes(int replicas) {

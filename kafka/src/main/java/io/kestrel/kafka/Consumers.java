@@ -1,8 +1,9 @@
 package io.kestrel.kafka;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
-import java.nio.ByteBuffer;
+import io.kestrel.stream.Registry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -22,7 +24,6 @@ import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Named consumers. A position is an ordinary group offset, so that a stock consumer can commit it. Offsets expire, so
@@ -39,6 +40,9 @@ final class Consumers implements AutoCloseable {
     private static final String DELETING = ".deleting" + Table.RISING;
 
     private static final String SIGHTING = ".sighting";
+
+    /** In place of a stream's name, since earlier releases take each of a stream's rows for a consumer. */
+    private static final String REGISTRY = ".registry";
 
     /** One consumer's start and position, what the tables have of that, its group's offset, and a sighting that the table lacks. */
     private record Place(
@@ -90,10 +94,17 @@ final class Consumers implements AutoCloseable {
         requireWanted.run();
         TopicPartition partition = settings.partition(stream);
         Probe.End end = probe.end(partition);
-        name.put(consumer, JOINING);
+        // A commit that crossed the name's retirement may have left these.
+        if (offsetsOf(stream, Set.of(consumer)).values().stream()
+                .flatMap(Optional::stream)
+                .anyMatch(offset -> ownIdIn(offset).isPresent())) {
+            deleteOffset(stream, consumer);
+        }
+        position.put(consumer, null);
         position.put(consumer + SIGHTING, Sighting.ofNoOffset(end.leaderEpoch()).bytes());
-        long deletingId = idIn(positions.of(stream).get(DELETING)).orElse(0);
-        name.put(consumer, rowOf(Math.max(deletingId, trimmed(partition).id())));
+        name.put(consumer, JOINING);
+        long deletingId = Table.idIn(positions.of(stream).get(DELETING)).orElse(0);
+        name.put(consumer, Table.rowOf(Math.max(deletingId, trimmed(partition).id())));
     }
 
     /** Comes before a deletion up to that offset. Returns how far all have committed who were not told of it. */
@@ -103,7 +114,7 @@ final class Consumers implements AutoCloseable {
         if (kept.isEmpty()) {
             return 0;
         }
-        positions.put(stream, DELETING, rowOf(kept.get().after().id()));
+        positions.put(stream, DELETING, Table.rowOf(kept.get().after().id()));
         // This changes nothing, but a broker that is out of date cannot then pass off its names as the latest.
         names.put(stream, DELETING, null);
         return lowest(cursors(stream));
@@ -117,19 +128,20 @@ final class Consumers implements AutoCloseable {
         name.put(consumer, null);
         position.put(consumer, null);
         position.put(consumer + SIGHTING, null);
-        try {
-            Brokers.await(brokers.admin()
-                    .deleteConsumerGroupOffsets(settings.name(consumer), Set.of(settings.partition(stream)))
-                    .all());
-        } catch (GroupIdNotFoundException | GroupSubscribedToTopicException | GroupNotEmptyException ignored) {
-            // It never committed, or is still running. An offset without a name holds nothing.
-        }
+        deleteOffset(stream, consumer);
     }
 
     /** The table comes first, so that {@link #preserve} never finds an offset ahead of it to copy late. */
     void commit(String stream, String consumer, long id, long nextOffset) {
-        keep(stream, consumer, id);
-        commitOffset(brokers, stream, consumer, id, nextOffset);
+        positions.put(stream, consumer, Table.rowOf(id));
+        try {
+            commitOffset(brokers, stream, consumer, id, nextOffset);
+        } catch (UnknownMemberIdException running) {
+            throw new KestrelException(
+                    "Kafka's group " + settings.name(consumer)
+                            + " has running members, so nobody else may move its offset. Stop them first",
+                    running);
+        }
     }
 
     /** Records the ID itself, which stays right even if Kafka loses its tail and the offsets shift. */
@@ -155,15 +167,46 @@ final class Consumers implements AutoCloseable {
     }
 
     /** How far each named consumer has committed, for one who will trim by it. So what an offset stood for is recorded first. */
+    List<Registry.Name> named(String stream) {
+        return recordedPlaces(stream, positions.joinTurns(stream)).stream()
+                .map(place -> new Registry.Name(place.consumer, place.startId, place.id))
+                .toList();
+    }
+
+    /** The same. */
     List<BusCall.Cursor> cursors(String stream) {
-        return cursorsOf(recordedPlaces(stream));
+        return cursorsOf(recordedPlaces(stream, positions.joinTurns(stream)));
+    }
+
+    /** See {@link Registrar}. */
+    long registryVersion(String stream) {
+        return Table.idIn(names.of(REGISTRY).get(stream + Table.RISING)).orElse(0);
+    }
+
+    void setRegistryVersion(String stream, long version) {
+        names.put(REGISTRY, stream + Table.RISING, Table.rowOf(version));
+    }
+
+    /** Puts back the names that the table has lost, each where it was. */
+    void recall(Registry registry) {
+        String stream = registry.stream();
+        for (Registry.Name lost : registry.names()) {
+            Table.Turn name = names.takeTurn(stream, lost.consumer());
+            // The first look may have been at a broker that is out of date.
+            if (registryVersion(stream) < registry.version() && !isRegistered(stream, lost.consumer())) {
+                positions.takeTurn(stream, lost.consumer()).put(lost.consumer(), Table.rowOf(lost.id()));
+                name.put(lost.consumer(), Table.rowOf(lost.startId()));
+            }
+        }
+        setRegistryVersion(stream, registry.version());
     }
 
     /** Copies positions to the table, and mends a stock consumer's offset that has expired, or no longer leads to its place. */
     void preserve(String stream) {
-        for (Place place : recordedPlaces(stream)) {
+        Function<String, Table.Turn> turns = positions.joinTurns(stream);
+        for (Place place : recordedPlaces(stream, turns)) {
             if (!place.keptId.equals(OptionalLong.of(place.id))) {
-                keep(stream, place.consumer, place.id);
+                turns.apply(place.consumer).put(place.consumer, Table.rowOf(place.id));
             }
             if (!BusCall.isReserved(place.consumer)) {
                 mendOffset(stream, place);
@@ -192,7 +235,9 @@ final class Consumers implements AutoCloseable {
                 && trimmed(partition).id() <= place.id;
         if (offset > nextOffset || lost) {
             try {
-                commitOffset(brokers, stream, place.consumer, place.id, nextOffset);
+                // The table has the ID. This could land after the name has gone to another, whose cursor it must not
+                // raise.
+                commitOffset(brokers, stream, place.consumer, 0, nextOffset);
             } catch (UnknownMemberIdException running) {
                 // Only the group's members may commit for it now.
             }
@@ -208,10 +253,11 @@ final class Consumers implements AutoCloseable {
                 .orElse(Position.START);
     }
 
-    private List<Place> recordedPlaces(String stream) {
+    /** {@code turns} are from before the names are read, so no row lands after its name has been retired. */
+    private List<Place> recordedPlaces(String stream, Function<String, Table.Turn> turns) {
         List<Place> places = places(stream);
-        places.forEach(place ->
-                place.unrecorded.ifPresent(seen -> positions.put(stream, place.consumer + SIGHTING, seen.bytes())));
+        places.forEach(place -> place.unrecorded.ifPresent(
+                seen -> turns.apply(place.consumer).put(place.consumer + SIGHTING, seen.bytes())));
         return places;
     }
 
@@ -219,27 +265,19 @@ final class Consumers implements AutoCloseable {
         TopicPartition partition = settings.partition(stream);
         Map<String, byte[]> named = names.of(stream);
         int leaderEpoch = probe.end(partition).leaderEpoch();
-        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-        var answers = brokers.admin()
-                .listConsumerGroupOffsets(
-                        named.keySet().stream().collect(Collectors.toMap(settings::name, name -> wanted)));
-        Map<String, Optional<OffsetAndMetadata>> offsets = new TreeMap<>();
-        for (String name : named.keySet()) {
-            var committed = Brokers.await(answers.partitionsToOffsetAndMetadata(settings.name(name)));
-            offsets.put(name, Optional.ofNullable(committed.get(partition)));
-        }
+        Map<String, Optional<OffsetAndMetadata>> offsets = offsetsOf(stream, named.keySet());
         Map<String, byte[]> kept = positions.of(stream);
         List<Place> places = new ArrayList<>();
         offsets.forEach((name, committed) -> {
-            OptionalLong keptId = idIn(kept.getOrDefault(name, named.get(name)));
+            OptionalLong keptId = Table.idIn(kept.getOrDefault(name, named.get(name)));
             Optional<Sighting> recorded = Sighting.read(kept.get(name + SIGHTING));
             Sighting before = recorded.orElse(Sighting.ofNoOffset(leaderEpoch));
             Sighting seen = before.again(leaderEpoch);
             long id = keptId.orElse(0);
             if (committed.isPresent()) {
-                Matcher own = OWN_METADATA.matcher(committed.get().metadata());
-                if (own.matches()) {
-                    id = Math.max(id, Long.parseLong(own.group(1)));
+                OptionalLong ownId = ownIdIn(committed.get());
+                if (ownId.isPresent()) {
+                    id = Math.max(id, ownId.getAsLong());
                 } else {
                     seen = before.next(probe, partition, committed.get(), leaderEpoch, id);
                     id = seen.id();
@@ -250,8 +288,9 @@ final class Consumers implements AutoCloseable {
             }
             // Up to release 0.3.0 a name had no start. Until it commits it has held the topic where that begins.
             boolean startless = id == 0 && keptId.isEmpty() && !Arrays.equals(named.get(name), JOINING);
-            long startId =
-                    startless ? trimmed(partition).id() : idIn(named.get(name)).orElse(0);
+            long startId = startless
+                    ? trimmed(partition).id()
+                    : Table.idIn(named.get(name)).orElse(0);
             Optional<Sighting> unrecorded =
                     Optional.of(seen).filter(now -> !BusCall.isReserved(name) && !recorded.equals(Optional.of(now)));
             places.add(new Place(name, startId, Math.max(startId, id), keptId, committed, unrecorded));
@@ -259,23 +298,38 @@ final class Consumers implements AutoCloseable {
         return places;
     }
 
-    private void keep(String stream, String consumer, long id) {
-        positions.put(stream, consumer, rowOf(id));
+    private Map<String, Optional<OffsetAndMetadata>> offsetsOf(String stream, Set<String> consumers) {
+        TopicPartition partition = settings.partition(stream);
+        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+        var answers = brokers.admin()
+                .listConsumerGroupOffsets(consumers.stream().collect(Collectors.toMap(settings::name, name -> wanted)));
+        Map<String, Optional<OffsetAndMetadata>> offsets = new TreeMap<>();
+        for (String name : consumers) {
+            var committed = Brokers.await(answers.partitionsToOffsetAndMetadata(settings.name(name)));
+            offsets.put(name, Optional.ofNullable(committed.get(partition)));
+        }
+        return offsets;
+    }
+
+    private void deleteOffset(String stream, String consumer) {
+        try {
+            Brokers.await(brokers.admin()
+                    .deleteConsumerGroupOffsets(settings.name(consumer), Set.of(settings.partition(stream)))
+                    .all());
+        } catch (GroupIdNotFoundException | GroupSubscribedToTopicException | GroupNotEmptyException ignored) {
+            // It never committed, or is still running. An offset without a name holds nothing.
+        }
+    }
+
+    /** Empty for a stock consumer's commit. */
+    private static OptionalLong ownIdIn(OffsetAndMetadata committed) {
+        Matcher own = OWN_METADATA.matcher(committed.metadata());
+        return own.matches() ? OptionalLong.of(Long.parseLong(own.group(1))) : OptionalLong.empty();
     }
 
     private static List<BusCall.Cursor> cursorsOf(List<Place> places) {
         return places.stream()
                 .map(place -> new BusCall.Cursor(place.consumer, place.id))
                 .toList();
-    }
-
-    private static byte[] rowOf(long id) {
-        return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
-    }
-
-    private static OptionalLong idIn(byte @Nullable [] row) {
-        return row == null || row.length != Long.BYTES
-                ? OptionalLong.empty()
-                : OptionalLong.of(ByteBuffer.wrap(row).getLong());
     }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.kafka;
 
-import io.kestrel.client.KestrelException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -53,14 +53,13 @@ final class Fence implements AutoCloseable {
 
     static final int ANCHOR_SEQUENCE = 0;
 
-    /** Those of the anchor and the marker. */
-    static final int OFFSETS = 2;
-
     private static final int TRANSACTION_TIMEOUT_MS = 10_000;
     private static final long ASK_AGAIN_NS = 1_000_000;
 
-    /** A broker looks for idle connections only now and then. */
-    private static final long CLOSING_MS = 5_000;
+    /** What one transaction's fillers may take up, and more than enough for one of them. */
+    private static final int FILL_BYTES = 256 << 10;
+
+    private static final int FILLER_BYTES = 128;
 
     /** Who may write now, and the broker's clock when that was marked, so that no node's own clock matters. */
     record Producer(long id, short epoch, long markedMs, long markedNs) {
@@ -109,16 +108,17 @@ final class Fence implements AutoCloseable {
 
     /** Returns once every replica in sync holds the marker. A transactional ID that is beyond use gives way to the next. */
     Producer mark(BooleanSupplier isAbandoned) {
-        abandoned = isAbandoned;
-        progressNs = System.nanoTime();
-        Optional<Producer> marked = markAs(topic.name());
-        for (int spare = 1; marked.isEmpty(); spare++) {
-            String transactionalId = topic.name() + "." + spare;
-            coordinator.close();
-            coordinator = connect(brokers, link, transactionalId);
-            marked = markAs(transactionalId);
+        return mark(isAbandoned, 1);
+    }
+
+    /** Uses up at least that many offsets, with aborted records. It shuts out whoever has marked before, the caller too. */
+    void fill(long offsets, BooleanSupplier isAbandoned) {
+        int most = Math.max(1, Math.min(FILL_BYTES, topic.maxBatchBytes()) / FILLER_BYTES);
+        for (long left = offsets; left > 0; ) {
+            int records = (int) Math.max(1, Math.min(most, left - 1));
+            mark(isAbandoned, records);
+            left -= records + 1;
         }
-        return marked.get();
     }
 
     @Override
@@ -132,33 +132,58 @@ final class Fence implements AutoCloseable {
      * log could take that fence and its messages, and leave our anchor.
      */
     Probe.End seal(Producer own) {
-        retireOthers(own);
+        boolean retired = retireOthers(own);
         Probe.End end = log.end();
-        requireLatest(producers(), own.id(), own.epoch());
+        List<ProducerState> known = producers();
+        requireLatest(known, own.id(), own.epoch(), ANCHOR_SEQUENCE);
+        for (ProducerState other : rivalsOf(own, known)) {
+            if (retired) {
+                throw overtaken();
+            }
+            new LostProducers(brokers, log).requireGone(other, own, end);
+        }
         return end;
+    }
+
+    private Producer mark(BooleanSupplier isAbandoned, int records) {
+        abandoned = isAbandoned;
+        progressNs = System.nanoTime();
+        Optional<Producer> marked = markAs(topic.name(), records);
+        for (int spare = 1; marked.isEmpty(); spare++) {
+            String transactionalId = topic.name() + "." + spare;
+            coordinator.close();
+            coordinator = connect(brokers, link, transactionalId);
+            marked = markAs(transactionalId, records);
+        }
+        return marked.get();
     }
 
     /**
      * The marker covers one producer ID. If the coordinator has lost an earlier one, a marker is written for it directly,
-     * which also ends a transaction that it left hanging.
+     * which also ends a transaction that it left hanging. Returns false if we lack the right to.
      */
-    private void retireOthers(Producer own) {
-        for (ProducerState other : producers()) {
-            boolean hanging = other.currentTransactionStartOffset().isPresent();
-            if (other.producerId() != own.id() && (hanging || isLive(other))) {
-                try {
-                    Brokers.await(brokers.admin()
-                            .abortTransaction(new AbortTransactionSpec(
-                                    topic.partition(),
-                                    other.producerId(),
-                                    Short.MAX_VALUE,
-                                    other.coordinatorEpoch().orElse(0)))
-                            .all());
-                } catch (ClusterAuthorizationException refused) {
-                    requireGone(other, own, hanging);
-                }
+    private boolean retireOthers(Producer own) {
+        try {
+            for (ProducerState other : rivalsOf(own, producers())) {
+                Brokers.await(brokers.admin()
+                        .abortTransaction(new AbortTransactionSpec(
+                                topic.partition(),
+                                other.producerId(),
+                                Short.MAX_VALUE,
+                                other.coordinatorEpoch().orElse(0)))
+                        .all());
             }
+            return true;
+        } catch (ClusterAuthorizationException refused) {
+            return false;
         }
+    }
+
+    private static List<ProducerState> rivalsOf(Producer own, List<ProducerState> known) {
+        return known.stream()
+                .filter(other -> other.producerId() != own.id()
+                        && (other.currentTransactionStartOffset().isPresent() || isLive(other)))
+                .toList();
     }
 
     private static BrokerLink connect(Brokers brokers, BrokerLink link, String transactionalId) {
@@ -171,7 +196,7 @@ final class Fence implements AutoCloseable {
         return new BrokerLink(brokers, new Node(found.nodeId(), found.host(), found.port()));
     }
 
-    private Optional<Producer> markAs(String transactionalId) {
+    private Optional<Producer> markAs(String transactionalId, int records) {
         var init = new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
                 .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
@@ -196,9 +221,10 @@ final class Fence implements AutoCloseable {
             }
             // A coordinator that has lost its tail issues epochs a second time. Asking again raises them.
             if (issued.producerEpoch() > knownEpoch && knownEpoch < RETIRED_EPOCH) {
-                abortAnchor(transactionalId, issued.producerId(), issued.producerEpoch());
+                abortAnchor(transactionalId, issued.producerId(), issued.producerEpoch(), records);
                 known = producers();
-                ProducerState marked = requireLatest(known, issued.producerId(), issued.producerEpoch());
+                ProducerState marked = requireLatest(
+                        known, issued.producerId(), issued.producerEpoch(), ANCHOR_SEQUENCE + records - 1);
                 if (issued.producerEpoch() < RETIRED_EPOCH) {
                     return Optional.of(new Producer(
                             issued.producerId(), issued.producerEpoch(), marked.lastTimestamp(), System.nanoTime()));
@@ -208,7 +234,7 @@ final class Fence implements AutoCloseable {
     }
 
     /** The first version of the transaction protocol puts our own epoch in the marker, so the sequence runs on past it. */
-    private void abortAnchor(String transactionalId, long producerId, short epoch) {
+    private void abortAnchor(String transactionalId, long producerId, short epoch, int records) {
         var add = AddPartitionsToTxnRequest.Builder.forClient(
                 transactionalId, producerId, epoch, List.of(topic.partition()));
         coordinator
@@ -216,9 +242,10 @@ final class Fence implements AutoCloseable {
                 .errorCounts()
                 .keySet()
                 .forEach(Errors::maybeThrow);
-        var anchor = new SimpleRecord(RecordBatch.NO_TIMESTAMP, null, Entry.ofIdZero());
+        var anchors = new SimpleRecord[records];
+        Arrays.fill(anchors, new SimpleRecord(RecordBatch.NO_TIMESTAMP, null, Entry.ofIdZero()));
         var batch =
-                MemoryRecords.withTransactionalRecords(Compression.NONE, producerId, epoch, ANCHOR_SEQUENCE, anchor);
+                MemoryRecords.withTransactionalRecords(Compression.NONE, producerId, epoch, ANCHOR_SEQUENCE, anchors);
         BrokerLink.offsetOf(link.call(BrokerLink.append(topic, transactionalId, batch), ProduceResponse.class));
         var end = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
@@ -252,19 +279,6 @@ final class Fence implements AutoCloseable {
                                 || System.nanoTime() - progressNs > KafkaSettings.STEP.toNanos() / 2);
     }
 
-    /** A producer that has been silent for long enough has no connection left, and needs no marker. */
-    private void requireGone(ProducerState other, Producer own, boolean hanging) {
-        long leftMs = other.lastTimestamp()
-                + BrokerSettings.of(brokers, topic.leader()).idleConnectionMs()
-                + CLOSING_MS
-                - own.markedMs();
-        if (hanging || leftMs > 0) {
-            throw new KestrelException("Kafka's coordinator has lost producer " + other.producerId() + " of "
-                    + topic.name() + ". Shutting it out takes the right to Alter the cluster"
-                    + (hanging ? "" : ", or " + (leftMs / 60_000 + 1) + " more minutes"));
-        }
-    }
-
     private void requirePatience() {
         if (abandoned.getAsBoolean() || System.nanoTime() - progressNs > KafkaSettings.STEP.toNanos()) {
             throw new TimeoutException("the fence of " + topic.name() + " has not completed");
@@ -290,12 +304,17 @@ final class Fence implements AutoCloseable {
         return answer;
     }
 
-    private static ProducerState requireLatest(List<ProducerState> known, long producerId, short epoch) {
+    private static ProducerState requireLatest(
+            List<ProducerState> known, long producerId, short epoch, int lastSequence) {
         return find(known, producerId)
                 .filter(state -> state.producerEpoch() == epoch
-                        && state.lastSequence() == ANCHOR_SEQUENCE
+                        && state.lastSequence() == lastSequence
                         && state.currentTransactionStartOffset().isEmpty())
-                .orElseThrow(() -> new ProducerFencedException("another fence has overtaken this one"));
+                .orElseThrow(Fence::overtaken);
+    }
+
+    private static ProducerFencedException overtaken() {
+        return new ProducerFencedException("another fence has overtaken this one");
     }
 
     private static Optional<ProducerState> find(List<ProducerState> known, long producerId) {

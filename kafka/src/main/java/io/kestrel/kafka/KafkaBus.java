@@ -192,7 +192,10 @@ public final class KafkaBus implements Bus {
                     + before.tail().id());
         }
         if (commit.id() > cursors.get(index).id()) {
-            consumers.commit(commit.stream(), commit.consumer(), commit.id(), known.offsetAfter(commit.id()));
+            // One who has read nothing is moving another, which may be a stock consumer and go by the offset.
+            long nextOffset = known.offsetAfter(commit.id())
+                    .orElseGet(() -> probe.offsetOf(brokers.settings().partition(commit.stream()), commit.id() + 1));
+            consumers.commit(commit.stream(), commit.consumer(), commit.id(), nextOffset);
             cursors.set(index, new BusCall.Cursor(commit.consumer(), commit.id()));
         }
         return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors);

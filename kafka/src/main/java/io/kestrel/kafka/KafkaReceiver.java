@@ -29,6 +29,7 @@ final class KafkaReceiver implements Receiver {
     private final TopicWriter writer;
     private final Inspection inspection;
     private final TopicKeeper keeper;
+    private final GoneMark gone;
     private final BlockingQueue<Publication> waiting = new ArrayBlockingQueue<>(1);
     private volatile @Nullable Publication current;
     private @Nullable Publication latest;
@@ -40,11 +41,13 @@ final class KafkaReceiver implements Receiver {
         this.writer = new TopicWriter(brokers, stream, standby);
         this.inspection = new Inspection(brokers, stream);
         this.keeper = new TopicKeeper(brokers, stream, inspection);
+        this.gone = new GoneMark(brokers, stream);
         background.start("inspect-" + stream, inspection::look, () -> {});
         background.start("publish-" + stream, this::publishNext, () -> {});
         background.start("trim-" + stream, this::tend, () -> {
             standby.close();
             keeper.close();
+            gone.close();
         });
     }
 
@@ -131,6 +134,7 @@ final class KafkaReceiver implements Receiver {
         } else if (session == null && standby.renew()) {
             inspection.request();
         }
+        writer.reportGone(gone::raiseTo);
         Thread.sleep(TopicKeeper.ROUND_MS);
     }
 }

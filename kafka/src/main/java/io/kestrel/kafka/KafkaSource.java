@@ -29,8 +29,10 @@ final class KafkaSource implements Source {
     private final Executor loop;
     private final Landmarks landmarks = new Landmarks();
     private final TopicReader reader;
+    private final GoneMark gone;
     private final AtomicLong consumedId = new AtomicLong();
     private volatile @Nullable Reading wanted;
+    private volatile long goneId;
     private @Nullable Reading begun;
     private long standByNs = System.nanoTime();
     private boolean failed;
@@ -43,8 +45,9 @@ final class KafkaSource implements Source {
         this.consumer = consumer;
         this.loop = loop;
         this.reader = new TopicReader(brokers, stream, landmarks);
+        this.gone = new GoneMark(brokers, stream);
         background.start("read-" + stream, this::readNext, reader::close);
-        background.start("commit-" + stream, this::commitLatest, () -> {});
+        background.start("commit-" + stream, this::commitLatest, gone::close);
     }
 
     @Override
@@ -74,7 +77,7 @@ final class KafkaSource implements Source {
     public void poll(long nowNs) {
         Reading reading = wanted;
         if (reading != null) {
-            reading.sink().onHeld(reader.heldId());
+            reading.sink().onHeld(Math.max(reader.heldId(), goneId));
         }
     }
 
@@ -124,9 +127,13 @@ final class KafkaSource implements Source {
         long id = consumedId.get();
         boolean due = id > committedId || (id > 0 && System.nanoTime() - committedNs > RECOMMIT_NS);
         if (due && wanted != null) {
-            Consumers.commitOffset(brokers, stream, consumer, id, landmarks.offsetAfter(id));
+            Consumers.commitOffset(
+                    brokers, stream, consumer, id, landmarks.offsetAfter(id).orElse(0));
             committedId = id;
             committedNs = System.nanoTime();
+        }
+        if (wanted != null && Math.max(reader.heldId(), goneId) < id) {
+            goneId = gone.id();
         }
     }
 }

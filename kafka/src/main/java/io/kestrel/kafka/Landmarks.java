@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** The offsets at which recently read blocks of a stream ended, so that a commit by ID can name an offset too. */
@@ -18,8 +19,8 @@ final class Landmarks {
     }
 
     /** An offset that was not past the message after {@code id}. It is for Kafka's tools; no reader of ours uses it. */
-    synchronized long offsetAfter(long id) {
+    synchronized OptionalLong offsetAfter(long id) {
         Map.Entry<Long, Long> known = offsetAfterId.floorEntry(id);
-        return known == null ? 0 : known.getValue();
+        return known == null ? OptionalLong.empty() : OptionalLong.of(known.getValue());
     }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -104,6 +105,25 @@ final class LeaderLog implements AutoCloseable {
     /** Waits a moment if nothing from that offset on is committed yet. */
     Page read(long fromOffset) {
         return pageOf(fromOffset, link.call(fetch(fromOffset, LOOK_WAIT_MS, LOOK_BYTES), FetchResponse.class));
+    }
+
+    /** The batch that has this offset, whether it is committed, aborted or a marker. */
+    RecordBatch batchAt(long offset) {
+        var fetched = partitionOf(offset, link.call(fetch(offset, LOOK_WAIT_MS, 1), FetchResponse.class));
+        var batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
+        if (!batches.hasNext()) {
+            throw new TimeoutException(topic.name() + " cannot be read at offset " + offset);
+        }
+        return batches.next();
+    }
+
+    /** See {@link BatchHeaders.Origin#PLACED}. */
+    boolean isPlaced(RecordBatch batch) {
+        Record last = null;
+        for (Record record : batch) {
+            last = record;
+        }
+        return last != null && BatchHeaders.originOf(asConsumed(last)) == BatchHeaders.Origin.PLACED;
     }
 
     /**

@@ -44,6 +44,7 @@ final class Probe implements AutoCloseable {
     private final @Nullable LeaderLog only;
     private final Map<TopicPartition, LeaderLog> logs = new HashMap<>();
     private Roster.@Nullable Edition edition;
+    private long connections;
 
     /** Asks whichever broker leads. */
     Probe(Brokers brokers) {
@@ -54,6 +55,11 @@ final class Probe implements AutoCloseable {
     Probe(Brokers brokers, @Nullable LeaderLog only) {
         this.brokers = brokers;
         this.only = only;
+    }
+
+    /** While this stays the same, each topic's answers are of one log, which has only grown. */
+    long connections() {
+        return connections;
     }
 
     long startOffset(TopicPartition partition) {
@@ -260,6 +266,7 @@ final class Probe implements AutoCloseable {
             edition = latest;
         }
         boolean wasConnected = logs.containsKey(partition);
+        connections += wasConnected ? 0 : 1;
         LeaderLog log = logs.computeIfAbsent(
                 partition, absent -> new LeaderLog(brokers, new Topics(brokers).find(partition.topic())));
         try {

@@ -7,6 +7,8 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Receiver;
+import io.kestrel.stream.Registry;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -14,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,16 @@ final class Publication {
             done.run();
         }));
         return answered ? OptionalLong.of(lacking.get()) : OptionalLong.empty();
+    }
+
+    /** See {@link Receiver.Session#keep}. Empty if the session ends first. */
+    Optional<Registry> keep(Registry registry) throws InterruptedException {
+        var kept = new AtomicReference<Registry>(registry);
+        boolean answered = await(done -> session.keep(registry, answer -> {
+            kept.set(answer);
+            done.run();
+        }));
+        return answered ? Optional.of(kept.get()) : Optional.empty();
     }
 
     /** The next block that has been appended, or null if none comes in time. */

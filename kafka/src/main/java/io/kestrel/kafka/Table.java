@@ -1,15 +1,19 @@
 package io.kestrel.kafka;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -29,7 +33,7 @@ final class Table implements AutoCloseable {
     /** A row whose name ends in this keeps its highest value, whichever was written last. */
     static final String RISING = ".highest";
 
-    /** Reading on from the last offset would miss a deletion that has been compacted away, or a new topic. */
+    /** Reading on from the last offset would miss a deletion that has been compacted away. */
     private static final long REREAD_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** The key of the row that starts a turn, which is of no stream. */
@@ -41,6 +45,7 @@ final class Table implements AutoCloseable {
     private final NavigableMap<String, byte[]> rows = new TreeMap<>();
     private long nextOffset;
     private long readNs;
+    private long readConnections;
     private long writtenOffset = -1;
     private @Nullable Writing writing;
 
@@ -69,16 +74,30 @@ final class Table implements AutoCloseable {
 
     /** Ends every earlier turn for this consumer, in whichever process. */
     Turn takeTurn(String stream, String consumer) {
-        // Kafka issues producer IDs from 0 up. Two consumers that share one only interrupt each other.
-        long producerId = Long.MAX_VALUE - Integer.toUnsignedLong((stream + "/" + consumer).hashCode());
-        int lastSequence = ask(open -> open.link.producersOf(open.topic)).stream()
-                .filter(state -> state.producerId() == producerId)
-                .mapToInt(ProducerState::lastSequence)
-                .findFirst()
-                .orElse(-1);
-        var turn = new Turn(stream, producerId, lastSequence);
+        Turn turn = joinTurns(stream).apply(consumer);
         turn.write(row(TURN, UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8)));
         return turn;
+    }
+
+    /** Each consumer's turn as it stands now. A write in it lands only if nobody has written in it, or taken another, since. */
+    Function<String, Turn> joinTurns(String stream) {
+        Map<Long, Integer> lastSequences = ask(open -> open.link.producersOf(open.topic)).stream()
+                .collect(Collectors.toMap(ProducerState::producerId, ProducerState::lastSequence));
+        Map<Long, Turn> turns = new HashMap<>();
+        // Kafka issues producer IDs from 0 up. Two consumers that share one only interrupt each other.
+        return consumer -> turns.computeIfAbsent(
+                Long.MAX_VALUE - Integer.toUnsignedLong((stream + "/" + consumer).hashCode()),
+                producerId -> new Turn(stream, producerId, lastSequences.getOrDefault(producerId, -1)));
+    }
+
+    static byte[] rowOf(long id) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    }
+
+    static OptionalLong idIn(byte @Nullable [] row) {
+        return row == null || row.length != Long.BYTES
+                ? OptionalLong.empty()
+                : OptionalLong.of(ByteBuffer.wrap(row).getLong());
     }
 
     @Override
@@ -122,7 +141,8 @@ final class Table implements AutoCloseable {
         }
         long fromOffset = nextOffset;
         nextOffset = 0;
-        if (fromOffset == 0 || fromOffset > endOffset || System.nanoTime() - readNs > REREAD_NS) {
+        if (fromOffset == 0 || readConnections != probe.connections() || System.nanoTime() - readNs > REREAD_NS) {
+            readConnections = probe.connections();
             rows.clear();
             readNs = System.nanoTime();
             fromOffset = probe.startOffset(partition);
@@ -147,7 +167,7 @@ final class Table implements AutoCloseable {
     /** Another process has taken a turn for the same consumer. */
     static final class OvertakenException extends RetriableException {
         OvertakenException() {
-            super("another process is registering or retiring this consumer");
+            super("another process is changing this consumer");
         }
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Registry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class TopicKeeper implements AutoCloseable {
     private final TopicPartition partition;
     private final Probe probe;
     private final Consumers consumers;
+    private final Registrar registrar;
     private final TopicWatch watch;
     private final Inspection inspection;
     private volatile List<BusCall.Cursor> cursors = List.of();
@@ -36,12 +38,13 @@ final class TopicKeeper implements AutoCloseable {
         this.partition = brokers.settings().partition(stream);
         this.probe = new Probe(brokers);
         this.consumers = new Consumers(brokers, probe);
+        this.registrar = new Registrar(stream, consumers);
         this.watch = new TopicWatch(brokers, stream, probe);
         this.inspection = inspection;
     }
 
     /** Throws a {@link KestrelException} if the session must end. */
-    void round(Publication session) {
+    void round(Publication session) throws InterruptedException {
         requireTail(session);
         session.onStillHeld();
         boolean sweep = ++rounds % ROUNDS_A_SWEEP == 0;
@@ -76,7 +79,7 @@ final class TopicKeeper implements AutoCloseable {
         probe.close();
     }
 
-    private void followConsumers(Publication session, boolean sweep) {
+    private void followConsumers(Publication session, boolean sweep) throws InterruptedException {
         // A fence may have rested on a follower's earlier look at the settings, and may have found a shorter log.
         if (sweep || !session.equals(swept)) {
             inspection.request();
@@ -91,7 +94,13 @@ final class TopicKeeper implements AutoCloseable {
         if (!tablesSound) {
             return;
         }
-        cursors = consumers.cursors(stream);
+        List<Registry.Name> names = consumers.named(stream);
+        if (!registrar.vouchFor(names, session, sweep)) {
+            return;
+        }
+        cursors = names.stream()
+                .map(name -> new BusCall.Cursor(name.consumer(), name.id()))
+                .toList();
         long consumedId = Consumers.lowest(cursors);
         session.onConsumed(consumedId);
         watch.round(session, sweep);

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.header.Header;
@@ -29,6 +31,7 @@ final class TopicWriter {
     private final Brokers brokers;
     private final Standby standby;
     private final TopicPartition partition;
+    private final AtomicLong unsaidGoneId = new AtomicLong();
     private Optional<Epoch> latestSeen = Optional.empty();
 
     TopicWriter(Brokers brokers, String stream) {
@@ -52,9 +55,14 @@ final class TopicWriter {
             }
             Probe.End end = fence.seal(producer);
             var probe = new Probe(brokers, log);
+            Optional<Probe.Tail> last = probe.last(partition, end.offset());
+            if (last.map(held -> held.position().id()).orElse(0L)
+                    < session.trimmed().id()) {
+                unsaidGoneId.set(session.trimmed().id());
+            }
             // A broker syncs where its log starts but not the log, so a power cut can empty a topic that has been
             // trimmed. It then starts again as if it had been trimmed as far as the sender.
-            Probe.Tail tail = probe.last(partition, end.offset()).orElseGet(() -> {
+            Probe.Tail tail = last.orElseGet(() -> {
                 Position start = probe.startOffset(partition) > 0 ? session.trimmed() : Position.START;
                 return new Probe.Tail(start, Optional.empty(), start.id() > 0);
             });
@@ -69,6 +77,15 @@ final class TopicWriter {
             List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
             var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
             appendAll(session, appender, tail.position(), producer.markedNs() + RENEW_NS);
+        }
+    }
+
+    /** If a fence has found the topic behind its sender's trim point, tells that point once. For any thread. */
+    void reportGone(LongConsumer gone) {
+        long id = unsaidGoneId.get();
+        if (id > 0) {
+            gone.accept(id);
+            unsaidGoneId.compareAndSet(id, 0);
         }
     }
 
@@ -98,12 +115,10 @@ final class TopicWriter {
 
     /** Then no offset comes to have a later ID than it had. The next session has the proof that these fences lack. */
     private void makeUpForLostFences(Fence fence, Publication session, long lackingOffsets) {
-        for (long left = lackingOffsets; left > 0; left -= Fence.OFFSETS) {
-            fence.mark(session::isOver);
-        }
         if (lackingOffsets > 0) {
+            fence.fill(lackingOffsets, session::isOver);
             throw new ProducerFencedException(
-                    partition.topic() + " had lost fences with its tail, which have been made again");
+                    partition.topic() + " had lost fences with its tail, whose offsets have been used up again");
         }
     }
 

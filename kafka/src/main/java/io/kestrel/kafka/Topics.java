@@ -143,6 +143,12 @@ final class Topics {
         return notes.stream().distinct().toList();
     }
 
+    /** Whether the brokers refuse a batch that is older than {@link Appender#LIFETIME_MS}. */
+    boolean expiresBatches(String topic) {
+        return Settings.refusal(() -> check(topic, List.of(OWN_TIMES, EXPIRING), 1))
+                .isEmpty();
+    }
+
     /** Where a topic is, whatever its settings. */
     Topic find(String topic) {
         return check(topic, List.of(), 1);

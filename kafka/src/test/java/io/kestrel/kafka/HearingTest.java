@@ -2,6 +2,8 @@ package io.kestrel.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.stream.BusAccess;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,19 @@ class HearingTest {
 
         assertThat(hearing.unheard(true, nowNs)).isEmpty();
         assertThat(hearing.unheard(false, nowNs)).hasSize(3);
+    }
+
+    @Test
+    void oneThatHasNeverHeardKafkaMissesMoreThanOneThatMissesABroker() {
+        List<String> never = hearing.unheard(true, nowNs);
+        round(1, 2);
+        round(1, 2);
+        List<String> one = hearing.unheard(false, nowNs);
+
+        assertThat(one).containsExactly(THIRD);
+        assertThat(BusAccess.includes(never, one)).isTrue();
+        assertThat(BusAccess.includes(one, never)).isFalse();
+        assertThat(BusAccess.includes(one, List.of(THIRD + "1"))).isFalse();
     }
 
     private void round(int... answering) {

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -319,6 +320,46 @@ class KafkaBusTest extends KafkaScenario {
             assertThat(blocks.stream().mapToLong(Block::count).sum()).isEqualTo(299_990);
             assertThat(blocks).allMatch(Block::isIntact);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceSaysThatNothingIsToComeOfWhatALostTopicsSenderHasTrimmed(boolean emptied) {
+        if (emptied) {
+            publishAndStop(1, 100);
+            Brokers.await(admin.deleteRecords(Map.of(settings.partition(STREAM), RecordsToDelete.beforeOffset(-1)))
+                    .all());
+        }
+        Leader sender = node(1, 2);
+        sender.trimmedId = 80;
+        Source source = sender.endpoints.source(STREAM, "oms-1");
+        var heldId = new AtomicLong();
+        source.readAfter(HISTORY.at(100), new Source.Sink() {
+            @Override
+            public void onBlock(Block block) {}
+
+            @Override
+            public void onExcerpt(Excerpt excerpt) {}
+
+            @Override
+            public void onFailure(String cause) {}
+
+            @Override
+            public void onHeld(long lastId) {
+                heldId.set(lastId);
+            }
+        });
+        source.commit(100);
+
+        sender.fence();
+
+        await(
+                () -> {
+                    source.poll(System.nanoTime());
+                    return heldId.get() > 0;
+                },
+                () -> "the source's word");
+        assertThat(heldId).hasValue(80);
     }
 
     @Test

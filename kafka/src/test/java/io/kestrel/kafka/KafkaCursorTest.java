@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name holds the topic from its registration to its retirement, and only a commit moves its cursor. */
 @ExtendWith(KafkaScenario.SharedBrokers.class)
@@ -125,6 +128,109 @@ class KafkaCursorTest extends KafkaScenario {
 
             assertThat(bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT).consumers())
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void aStockConsumerIsSkippedToTheFirstMessageAfterAGapUnlessItIsRunning() {
+        publishAndStop(1, 100);
+        register("risk");
+        var skip = new BusCall.Commit(STREAM, "risk", 336);
+        try (var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
+            stock.subscribe(List.of(topic));
+            for (int read = 0; read < 100; ) {
+                read += stock.poll(TIMEOUT).count();
+            }
+            stock.commitSync();
+            bus.resumeAt(STREAM, HISTORY.block(336, 337), TIMEOUT);
+
+            assertThatThrownBy(() -> bus.call(skip, TIMEOUT)).hasMessageContaining("has running members");
+            assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 100));
+        }
+
+        bus.call(skip, TIMEOUT);
+
+        assertThat(offsetOf("risk")).isEqualTo(StockConsumer.lastOffset(kafka.bootstrap(), settings.partition(STREAM)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"its sighting", "its position", "its offset"})
+    void aPublishersLateWriteForARetiredConsumerMovesNoLaterOneOfThatName(String what) {
+        publishAndStop(1, 100);
+        register("risk");
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var consumers = new Consumers(brokers, probe)) {
+            commitOffset("risk", probe.offsetOf(settings.partition(STREAM), 51));
+            if (!what.equals("its sighting")) {
+                assertThat(Consumers.lowest(consumers.cursors(STREAM))).isEqualTo(50);
+                expireOffsetOf("risk");
+            }
+            Relay.Trap write = what.equals("its offset")
+                    ? SharedBrokers.RELAY.holdNext(ApiKeys.OFFSET_COMMIT)
+                    : SharedBrokers.RELAY.holdNextRow(STREAM + "/risk");
+            var unused = catchThrowable(() -> consumers.preserve(STREAM));
+            write.awaitRequest();
+            retire("risk");
+            register("risk");
+
+            assertThat(write.deliver()).isTrue();
+        }
+
+        assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 0));
+    }
+
+    @Test
+    void aCommitThatCrossesARetirementLeavesNothingForALaterConsumerOfThatName() {
+        publishAndStop(1, 100);
+        register("risk");
+        retire("risk");
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var consumers = new Consumers(brokers, probe)) {
+            consumers.commit(STREAM, "risk", 50, 52);
+        }
+
+        assertThat(register("risk").consumers()).containsExactly(new BusCall.Cursor("risk", 0));
+    }
+
+    @Test
+    void aLateCopyOfAnEarlierReleasesRetirementStillRemovesAName() {
+        register("risk");
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var names = new Table(brokers, settings.names(), probe)) {
+            Relay.Trap copy = SharedBrokers.RELAY.holdNextRow(STREAM + "/risk");
+            assertThatThrownBy(() -> names.put(STREAM, "risk", null)).isInstanceOf(KafkaException.class);
+            retire("risk");
+            register("risk");
+            assertThat(copy.deliver()).isTrue();
+        }
+
+        expectFailure("K14", () -> assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 0)));
+    }
+
+    @Test
+    void aLateDeletionTakesMessagesFromANewTopicButTheirConsumerIsToldAndTheSenderKeepsThem() {
+        Relay.Trap deletion = SharedBrokers.RELAY.holdNext(ApiKeys.DELETE_RECORDS);
+        try (Leader old = leader(1)) {
+            publish(old, 1_000);
+            register("risk");
+            bus.call(new BusCall.Commit(STREAM, "risk", 900), TIMEOUT);
+            deletion.awaitRequest();
+        }
+        recreateTopic();
+        bus.resumeAt(STREAM, HISTORY.block(900, 901), TIMEOUT);
+        Leader next = leader(2);
+        publish(next, 3_000);
+
+        assertThat(deletion.deliver()).isTrue();
+
+        await(() -> next.askConsumedId() == 900, () -> "the sender to keep what follows ID 900");
+        try (var risk = StreamConsumer.open(bus, STREAM, "risk")) {
+            Throwable told = catchThrowable(() -> risk.poll(TIMEOUT));
+            expectFailure("K15", () -> assertThat(told).isNull());
+            assertThat(told).isInstanceOf(RangeUnavailableException.class);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kestrel.client.Chain;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Bookmarks;
+import io.kestrel.stream.Registry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
@@ -28,6 +31,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
@@ -90,6 +94,7 @@ class KafkaHazardTest extends KafkaScenario {
 
     @Test
     void aLeaderWhoseClockIsHoursAheadPublishesAndNamesConsumers() {
+        restoreExpiry();
         publish(leader(1), 100);
         bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
         bus.call(new BusCall.Commit(STREAM, "risk", 100), TIMEOUT);
@@ -98,6 +103,19 @@ class KafkaHazardTest extends KafkaScenario {
                 .partitionResult(settings.partition(STREAM)));
         assertThat(System.currentTimeMillis() - newest.timestamp())
                 .isGreaterThan(Duration.ofMinutes(110).toMillis());
+    }
+
+    /** It leaves the broker's clock ahead, since one that goes back is another fault. */
+    @Test
+    @Order(Integer.MAX_VALUE - 3)
+    void aLeaderWhoseClockIsHoursBehindPublishesBatchesThatHaveNotExpired() throws IOException {
+        restoreExpiry();
+        broker.shiftClock("+2h");
+        restartWithCopiesOf();
+
+        publish(leader(1), 100);
+
+        assertTopicIsHistoryThrough(100);
     }
 
     @Test
@@ -182,6 +200,10 @@ class KafkaHazardTest extends KafkaScenario {
         for (String name : names) {
             await(() -> idBeforeFirstRecordOf(name) <= 200, () -> name + " to resume at its place");
         }
+        assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(200);
+        // Its offset is certain only as far as the log that was left.
+        assertThat(idBeforeFirstRecordOf("unseen")).isBetween(100L, 200L);
+        assertThat(cursorOf("unseen")).isBetween(100L, 200L);
     }
 
     /** Nothing but the refill's own offsets protects this consumer, which commits after Kestrel has looked. */
@@ -201,6 +223,19 @@ class KafkaHazardTest extends KafkaScenario {
     }
 
     @Test
+    void aNewTopicMakesUpForManyOffsetsOfTheOldOneInFewFences() {
+        var log = new Bookmarks();
+        log.place(new Bookmarks.Mark("", 100, 20_100), false);
+
+        publish(leader(1, log), 100);
+
+        assertThat(StockConsumer.lastOffset(kafka.bootstrap(), settings.partition(STREAM)))
+                .isGreaterThanOrEqualTo(20_099);
+        assertThat(producers()).allMatch(state -> state.producerEpoch() < 1_000);
+        assertTopicIsHistoryThrough(100);
+    }
+
+    @Test
     void aRepairFirstMovesBackTheOffsetsOfALostTail() throws IOException {
         var log = new Bookmarks();
         long lostOffset = loseAllAfterId100(log);
@@ -217,10 +252,55 @@ class KafkaHazardTest extends KafkaScenario {
 
         await(() -> !next.consumers().isEmpty(), () -> "its first look");
         commitOffset("risk", lostOffset - 1);
-        assertThatThrownBy(
-                        () -> assertThat(cursorOf("risk")).isLessThanOrEqualTo(200),
-                        "K1 no longer shows: unmark this, and take it out of the README")
-                .isInstanceOf(AssertionError.class);
+        expectFailure("K1", () -> assertThat(cursorOf("risk")).isLessThanOrEqualTo(200));
+    }
+
+    @Test
+    void aNameThatKafkaHasLostIsPutBackBeforeAnythingIsTrimmedAndARetiredOneIsNot() throws IOException {
+        String names = settings.names().toString();
+        String positions = settings.positions().toString();
+        bus.call(new BusCall.Register(STREAM, "fast"), TIMEOUT);
+        copy(names);
+        copy(positions);
+        Leader first = leader(1);
+        publish(first, 100);
+        bus.call(new BusCall.Register(STREAM, "gone"), TIMEOUT);
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        bus.call(new BusCall.Commit(STREAM, "risk", 40), TIMEOUT);
+        await(
+                () -> requireNonNull(first.registry.get()).names().contains(new Registry.Name("risk", 0, 40)),
+                () -> "the sweep");
+        bus.call(new BusCall.Retire(STREAM, "gone"), TIMEOUT);
+        await(() -> first.consumers().size() == 2, first.consumers()::toString);
+        first.close();
+        Registry logged = requireNonNull(first.registry.get());
+        bus.call(new BusCall.Register(STREAM, "unseen"), TIMEOUT);
+
+        restartWithCopiesOf(names, positions);
+        bus.call(new BusCall.Commit(STREAM, "fast", 100), TIMEOUT);
+        Leader next = node(1, 2);
+        next.registry.set(logged);
+        next.fence();
+
+        await(() -> !next.consumers().isEmpty(), () -> "its first look");
+        assertThat(next.consumers())
+                .contains(new BusCall.Cursor("fast", 100), new BusCall.Cursor("risk", 40))
+                .noneMatch(cursor -> cursor.consumer().equals("gone"));
+        expectFailure("K16", () -> assertThat(next.consumers()).contains(new BusCall.Cursor("unseen", 0)));
+    }
+
+    @Test
+    void aTableThatHasLostItsTailAndGrownBackIsReadAfresh() throws IOException {
+        copy(settings.names().toString());
+        bus.call(new BusCall.Register(STREAM, "lost"), TIMEOUT);
+
+        restartWithCopiesOf(settings.names().toString());
+        try (var other = new KafkaBus(settings, List.of(STREAM))) {
+            other.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        }
+
+        assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).consumers())
+                .containsExactly(new BusCall.Cursor("risk", 0));
     }
 
     @Test
@@ -268,9 +348,7 @@ class KafkaHazardTest extends KafkaScenario {
         assertTopicIsHistoryThrough(100L * term);
 
         // A new topic knows neither producer.
-        Brokers.await(admin.deleteTopics(List.of(topic)).all());
-        await(() -> !Brokers.await(admin.listTopics().names()).contains(topic), () -> "the topic to go");
-        bus.prepare(TIMEOUT);
+        recreateTopic();
         publishAndStop(term + 1, 100);
         assertTopicIsHistoryThrough(100);
     }
@@ -301,14 +379,7 @@ class KafkaHazardTest extends KafkaScenario {
     void aProducerIdIsRetiredBeforeItsEpochsRunOut() {
         Relay.Trap batch = freezeWithABatchOnItsWay(100, 200);
         long usedUp = producers().get(0).producerId();
-        var init = new InitProducerIdRequest.Builder(
-                new InitProducerIdRequestData().setTransactionalId(topic).setTransactionTimeoutMs(1_000));
-        try (var brokers = new Brokers(settings);
-                var link = new BrokerLink(brokers, new Node(1, "127.0.0.1", broker.port(1)))) {
-            for (int epoch = 0; epoch < Fence.RETIRED_EPOCH; ) {
-                epoch = link.call(init, InitProducerIdResponse.class).data().producerEpoch();
-            }
-        }
+        initProducerUntil(issued -> issued.producerEpoch() >= Fence.RETIRED_EPOCH);
         Leader next = leader(2);
         await(() -> !next.fencedAt.isEmpty(), next.failures::toString);
 
@@ -324,38 +395,79 @@ class KafkaHazardTest extends KafkaScenario {
         assertTopicIsHistoryThrough(300);
     }
 
-    /** This and the next change the broker for good, and this one leaves no other test its topics. */
+    /** From here on the tests change the broker for good. */
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void withoutTheRightToAlterTheClusterALostProducersBatchesAreLeftToExpire() throws IOException {
+        restoreExpiry();
+        copy(TRANSACTION_LOG);
+        publishAndStop(1, 100);
+        restartWithoutTheRightToAlter("", TRANSACTION_LOG);
+        await(() -> catchThrowable(() -> bus.prepare(TIMEOUT)) == null, () -> "the setup to pass");
+
+        Leader next = leader(2);
+        publish(next, 200);
+
+        assertThat(next.failures).anyMatch(cause -> cause.contains("has lost producer"));
+        await(() -> next.notes().toString().contains("lacks the right to Alter"), next.notes()::toString);
+        next.close();
+
+        // The next leader does not wait again.
+        Leader third = leader(3);
+        publish(third, 300);
+        assertThat(third.failures).noneMatch(cause -> cause.contains("has lost producer"));
+
+        // Here the coordinator is passed over while the old producer keeps its connection and has a batch on its way.
+        Relay.Trap batch = NETWORK.holdNextBatch();
+        third.produceThrough(400);
+        batch.awaitRequest();
+        third.close();
+        useUpEpochsWithoutAMarker();
+        Leader fourth = leader(4);
+        await(() -> !fourth.fencedAt.isEmpty(), fourth.failures::toString);
+        assertThat(batch.deliver()).isTrue();
+
+        assertThat(producers()).hasSize(3).allMatch(state -> state.producerEpoch() < Fence.RETIRED_EPOCH);
+        assertTopicIsHistoryThrough(300);
+        publish(fourth, 500);
+        assertTopicIsHistoryThrough(500);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void aTransactionThatHangsUnderALostIdStopsOutputUntilTheRightToAlterIsGranted() throws IOException {
+        copy(TRANSACTION_LOG);
+        try (var release = new FirstRelease(settings, STREAM)) {
+            release.send(HISTORY.block(0, 10));
+        }
+        restoreExpiry();
+        restartWithoutTheRightToAlter("", TRANSACTION_LOG);
+        Leader leader = leader(1);
+        await(
+                () -> !leader.fencedAt.isEmpty() || leader.failures.toString().contains("left a transaction open"),
+                leader.failures::toString);
+        expectFailure("K10", () -> assertThat(leader.fencedAt).isNotEmpty());
+
+        AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
+        Brokers.await(admin.createAcls(List.of(alter)).all());
+        publish(leader, 100);
+
+        Brokers.await(admin.deleteAcls(List.of(alter.toFilter())).all());
+        assertTopicIsHistoryThrough(100);
+    }
+
+    /** This one leaves no other test its topics. */
     @Test
     @Order(Integer.MAX_VALUE)
     void withoutTheRightToAlterTheClusterALostProducerIsWaitedOut() throws IOException {
         copy(TRANSACTION_LOG);
         publishAndStop(1, 100);
-        broker.configure(true, """
-                authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
-                principal.builder.class=io.kestrel.kafka.ListenerPrincipal
-                super.users=User:PEERS;User:CONTROLLER
-                connections.max.idle.ms=1500
-                """);
-        restartWithCopiesOf(TRANSACTION_LOG);
-        String prefix = settings.name("");
-        try (Admin root = broker.admin()) {
-            Brokers.await(root.createAcls(List.of(
-                            allow(AclOperation.ALL, ResourceType.TOPIC, prefix, PatternType.PREFIXED),
-                            allow(AclOperation.ALL, ResourceType.GROUP, prefix, PatternType.PREFIXED),
-                            allow(AclOperation.ALL, ResourceType.TRANSACTIONAL_ID, prefix, PatternType.PREFIXED),
-                            allow(
-                                    AclOperation.DESCRIBE_CONFIGS,
-                                    ResourceType.CLUSTER,
-                                    Resource.CLUSTER_NAME,
-                                    PatternType.LITERAL)))
-                    .all());
-        }
+        restartWithoutTheRightToAlter("connections.max.idle.ms=1500\n", TRANSACTION_LOG);
 
         publish(leader(2), 200);
 
         assertThat(producers()).hasSize(2).allMatch(state -> state.producerEpoch() < Fence.RETIRED_EPOCH);
         assertTopicIsHistoryThrough(200);
-        assertThatThrownBy(() -> bus.prepare(TIMEOUT)).hasMessageContaining("lacks the right to Alter");
 
         // A consumer needs no right to change the names.
         bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
@@ -391,6 +503,50 @@ class KafkaHazardTest extends KafkaScenario {
         // Nothing but the closed connection kept it out.
         Relay.sendOnNewConnection(broker.port(1), batch.awaitRequest());
         assertThatThrownBy(() -> assertTopicIsHistoryThrough(300)).hasMessageContaining("previous ID");
+    }
+
+    private void restoreExpiry() {
+        String shipped = Long.toString(Appender.LIFETIME_MS);
+        set(topic, LIFETIME, shipped);
+        await(() -> settingOf(topic, LIFETIME).equals(shipped), () -> "the setting");
+    }
+
+    /** Clients then have the rights that release 0.3.0 asked for. */
+    private void restartWithoutTheRightToAlter(String more, String partition) throws IOException {
+        broker.configure(true, """
+                authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+                principal.builder.class=io.kestrel.kafka.ListenerPrincipal
+                super.users=User:PEERS;User:CONTROLLER
+                """ + more);
+        restartWithCopiesOf(partition);
+        Brokers.await(admin.createAcls(List.of(
+                        allow(AclOperation.ALL, ResourceType.TOPIC, "kestrel.", PatternType.PREFIXED),
+                        allow(AclOperation.ALL, ResourceType.GROUP, "kestrel.", PatternType.PREFIXED),
+                        allow(AclOperation.ALL, ResourceType.TRANSACTIONAL_ID, "kestrel.", PatternType.PREFIXED),
+                        allow(
+                                AclOperation.DESCRIBE_CONFIGS,
+                                ResourceType.CLUSTER,
+                                Resource.CLUSTER_NAME,
+                                PatternType.LITERAL)))
+                .all());
+    }
+
+    /** Gives the transactional ID another producer ID, of which the partition is told nothing. */
+    private void useUpEpochsWithoutAMarker() {
+        long usedUp = describe(topic).producerId();
+        initProducerUntil(issued -> issued.producerId() != usedUp);
+    }
+
+    private void initProducerUntil(Predicate<InitProducerIdResponseData> enough) {
+        var init = new InitProducerIdRequest.Builder(
+                new InitProducerIdRequestData().setTransactionalId(topic).setTransactionTimeoutMs(1_000));
+        try (var brokers = new Brokers(settings);
+                var link = new BrokerLink(brokers, new Node(1, "127.0.0.1", broker.port(1)))) {
+            InitProducerIdResponseData issued;
+            do {
+                issued = link.call(init, InitProducerIdResponse.class).data();
+            } while (issued.errorCode() != 0 || !enough.test(issued));
+        }
     }
 
     private Relay.Trap freezeWithABatchOnItsWay(long publishedId, long sentId) {

@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
@@ -129,6 +130,18 @@ abstract class KafkaScenario {
     void expireOffsetOf(String consumer) {
         Brokers.await(
                 admin.deleteConsumerGroups(List.of(settings.name(consumer))).all());
+    }
+
+    void recreateTopic() {
+        Brokers.await(admin.deleteTopics(List.of(topic)).all());
+        await(() -> !Brokers.await(admin.listTopics().names()).contains(topic), () -> "the topic to go");
+        bus.prepare(TIMEOUT);
+    }
+
+    /** For a check that an open bug breaks. */
+    static void expectFailure(String bug, Runnable check) {
+        assertThatThrownBy(check::run, bug + " no longer shows: unmark this, and take it out of the README")
+                .isInstanceOf(AssertionError.class);
     }
 
     void assertTopicIsHistoryThrough(long id) {

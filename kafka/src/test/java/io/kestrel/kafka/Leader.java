@@ -6,6 +6,7 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Receiver;
+import io.kestrel.stream.Registry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** A node in one term, reduced to what a receiver sees of it: fence, publish from the tail, and fence again on failure. */
@@ -38,6 +41,8 @@ final class Leader implements Receiver.Session, AutoCloseable {
 
     /** What its group's log holds. */
     volatile Bookmarks bookmarks = new Bookmarks();
+
+    final AtomicReference<Registry> registry = new AtomicReference<>(Registry.unseen(""));
 
     private final Receiver receiver;
     private final History history;
@@ -119,6 +124,11 @@ final class Leader implements Receiver.Session, AutoCloseable {
         synchronized (log) {
             lacking.accept(log.place(new Bookmarks.Mark("", id, offset), afterGap));
         }
+    }
+
+    @Override
+    public void keep(Registry next, Consumer<Registry> kept) {
+        kept.accept(registry.updateAndGet(old -> next.version() > 0 ? next : old));
     }
 
     @Override

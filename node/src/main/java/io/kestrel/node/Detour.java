@@ -7,6 +7,7 @@ import io.kestrel.replication.Backoff;
 import io.kestrel.replication.Handovers;
 import io.kestrel.replication.PeerMessage.Reach;
 import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.BusAccess;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -104,8 +105,9 @@ final class Detour {
     /** Only a member that is strictly better off will do, so that leadership cannot go round in a circle. */
     private Optional<Map.Entry<String, Reach>> bestHeir(Reach own) {
         return handovers.reachOfHeirs().entrySet().stream()
-                .filter(heir -> own.blind().containsAll(heir.getValue().blind()))
-                .filter(heir -> heir.getValue().blind().size() < own.blind().size() || gain(own, heir.getValue()) > 0)
+                .filter(heir -> BusAccess.includes(own.blind(), heir.getValue().blind()))
+                .filter(heir ->
+                        !BusAccess.includes(heir.getValue().blind(), own.blind()) || gain(own, heir.getValue()) > 0)
                 .max(Comparator.comparing((Map.Entry<String, Reach> heir) ->
                                 -heir.getValue().blind().size())
                         .thenComparingLong(heir -> gain(own, heir.getValue())));

@@ -13,6 +13,13 @@ public interface BusAccess {
         return List.of();
     }
 
+    /** Whether one who misses {@code some} misses all of {@code others} too. "Kafka" includes "Kafka's broker 3". */
+    static boolean includes(List<String> some, List<String> others) {
+        return others.stream()
+                .allMatch(
+                        other -> some.stream().anyMatch(name -> other.equals(name) || other.startsWith(name + "'s ")));
+    }
+
     /** How long consumed messages are kept, in case the bus loses its tail. */
     long trimMarginNs();
 }

@@ -29,6 +29,7 @@ final class Interpreter {
 
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
     private final Bookmarks bookmarks = new Bookmarks();
+    private final NavigableMap<String, Registry> registries = new TreeMap<>();
 
     Interpreter(Function<Outboxes, Machine> factory) {
         machine = factory.apply(outputs);
@@ -89,6 +90,8 @@ final class Interpreter {
             reply = new Writer()
                     .varint(bookmarks.place(bookmark.mark(), bookmark.afterGap()))
                     .view();
+        } else if (command instanceof LogCommand.KeepRegistry keep) {
+            reply = LogCommand.CODEC.encode(new LogCommand.KeepRegistry(keep(keep.registry())));
         } else if (command instanceof LogCommand.Skip skip
                 && open(skip.stream()).skipTo(skip.to())) {
             stream = skip.stream();
@@ -107,7 +110,13 @@ final class Interpreter {
     }
 
     Positions positions() {
-        return new Positions(inputs(), outputs.positions(), List.copyOf(revoked), 0, bookmarks.all());
+        return new Positions(
+                inputs(),
+                outputs.positions(),
+                List.copyOf(revoked),
+                0,
+                bookmarks.all(),
+                List.copyOf(registries.values()));
     }
 
     /** Loads the rest of an image into a new interpreter. */
@@ -125,6 +134,7 @@ final class Interpreter {
         }
         revoked.addAll(head.revoked());
         head.bookmarks().forEach(mark -> bookmarks.place(mark, false));
+        head.registries().forEach(this::keep);
         head.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
     }
 
@@ -151,6 +161,13 @@ final class Interpreter {
             in.unread(next);
         }
         return next >= 0;
+    }
+
+    private Registry keep(Registry registry) {
+        if (registry.version() > 0) {
+            registries.put(registry.stream(), registry);
+        }
+        return registries.getOrDefault(registry.stream(), registry);
     }
 
     private void goOnFrom(NodeStatus.Input published) {

@@ -76,6 +76,10 @@ public sealed interface LogCommand {
     @Tag(32)
     record Bookmark(Bookmarks.Mark mark, boolean afterGap) implements LogCommand {}
 
+    /** Replaces the stream's registry, unless its version is 0. The reply is this command with the one that is kept. */
+    @Tag(33)
+    record KeepRegistry(Registry registry) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

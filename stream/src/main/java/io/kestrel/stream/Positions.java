@@ -19,17 +19,18 @@ public record Positions(
         List<Output> outputs,
         List<Identity> revoked,
         long startsGeneration,
-        @Since(4) List<Bookmarks.Mark> bookmarks) {
+        @Since(4) List<Bookmarks.Mark> bookmarks,
+        @Since(4) List<Registry> registries) {
     public static final Envelope<Positions> ENVELOPE = new Envelope<>(Positions.class);
 
     public Positions(
             List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
-        this(inputs, outputs, revoked, startsGeneration, List.of());
+        this(inputs, outputs, revoked, startsGeneration, List.of(), List.of());
     }
 
-    /** Without bookmarks it has the bytes that earlier releases put into a digest. */
+    /** Without those of version 4 it has the bytes that earlier releases put into a digest. */
     DirectBuffer sealed() {
-        return bookmarks.isEmpty() ? ENVELOPE.seal(this, new Writer(), 3) : ENVELOPE.seal(this);
+        return bookmarks.isEmpty() && registries.isEmpty() ? ENVELOPE.seal(this, new Writer(), 3) : ENVELOPE.seal(this);
     }
 
     /** The buffer holds the messages after {@code trimmed}, through {@code last}. */

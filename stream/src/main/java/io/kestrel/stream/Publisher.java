@@ -13,6 +13,7 @@ import io.kestrel.protocol.Reader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
@@ -79,7 +80,7 @@ public final class Publisher {
         return this;
     }
 
-    /** Tells it which rules its group has started, and so whether the log may hold {@link Bookmarks}. */
+    /** Tells it which rules its group has started, and so whether the log may hold {@link Bookmarks} and a {@link Registry}. */
     public Publisher under(IntSupplier startedRules) {
         rules = startedRules;
         return this;
@@ -343,6 +344,18 @@ public final class Publisher {
                         lacking.accept(
                                 new Reader().wrap(reply, 0, reply.capacity()).varint());
                     });
+        }
+
+        @Override
+        public void keep(Registry registry, Consumer<Registry> kept) {
+            if (rules.getAsInt() < Bookmarks.SINCE_RULES) {
+                Receiver.Session.super.keep(registry, kept);
+                return;
+            }
+            proposer.propose(new LogCommand.KeepRegistry(registry), applied -> {
+                var reply = (LogCommand.KeepRegistry) LogCommand.CODEC.decode(requireNonNull(applied.reply()));
+                kept.accept(reply.registry());
+            });
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Where a stream is published: the built-in bus, another group or Kafka. Calls and callbacks are on the loop. */
@@ -66,6 +67,11 @@ public interface Receiver {
         /** Has the sender's group commit where the tail lies, and answers as {@link Bookmarks#place} does. */
         default void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
             lacking.accept(0);
+        }
+
+        /** Has the sender's group commit {@link LogCommand.KeepRegistry}. Under earlier rules it keeps none. */
+        default void keep(Registry registry, Consumer<Registry> kept) {
+            kept.accept(Registry.unseen(registry.stream()));
         }
 
         /** Runs {@code confirmed} once a quorum round that starts after this call proves that the epoch still leads. */

@@ -38,7 +38,7 @@ public interface Source {
         /** The same from a source that can pick out the reading group's results itself. */
         void onExcerpt(Excerpt excerpt);
 
-        /** The source has committed the stream through this ID, which replaces whatever it said before. */
+        /** The source has committed the stream through this ID, or will never be sent it. That replaces whatever it said before. */
         default void onHeld(long lastId) {}
 
         /** The reading is over: the next message is trimmed, or differs from what the reader has seen. */

@@ -1,0 +1,19 @@
+# K15: a late deletion takes unread messages from a topic that has been made again
+
+Suspected by a model that read the fixes for Kafka, and shown on real brokers by the test below. **It is open.**
+
+**How it shows.** A publisher's request to delete old records is held up. An operator deletes the topic and runs `repair-bus`, and the new topic grows past the request's offset.
+The request then arrives, and deletes messages that a named consumer has not read.
+
+**Cause.** `DeleteRecords` names a topic by its name, and an offset. It has no topic ID, leader epoch or time, so no broker can tell that it is late.
+
+| Option | Why not |
+| --- | --- |
+| Check the topic's ID just before | The request is late after the check |
+| Delete by `retention.ms` | It deletes what has not been read |
+| Start the new topic at the old one's start offset | Kafka gives out offsets only to records, so it takes a filler for every message that the stream has ever had |
+
+**What holds.** The consumer gets an error and keeps its cursor. The nodes trim only what every name has committed, so they still have the messages: delete the topic and run `repair-bus` once more.
+A broker closes an idle connection after ten minutes, which ends the request.
+
+**Test.** `KafkaCursorTest.aLateDeletionTakesMessagesFromANewTopic...` checks what holds, and expects the read to fail.

@@ -1,0 +1,36 @@
+package io.kestrel.kafka;
+
+/**
+ * The ID through which a stream will never be published again, since its topic has lost what its sender has trimmed. The topic
+ * itself shows that only with its next message, and trades would wait for those results until then. For one thread.
+ */
+final class GoneMark implements AutoCloseable {
+    /** A row among the consumers' positions, under a name that no consumer can have. */
+    private static final String ROW = ".gone" + Table.RISING;
+
+    private final String stream;
+    private final Probe probe;
+    private final Table table;
+
+    GoneMark(Brokers brokers, String stream) {
+        this.stream = stream;
+        this.probe = new Probe(brokers);
+        this.table = new Table(brokers, brokers.settings().positions(), probe);
+    }
+
+    long id() {
+        return Table.idIn(table.of(stream).get(ROW)).orElse(0);
+    }
+
+    void raiseTo(long id) {
+        if (id > id()) {
+            table.put(stream, ROW, Table.rowOf(id));
+        }
+    }
+
+    @Override
+    public void close() {
+        table.close();
+        probe.close();
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.kafka;
+
+import io.kestrel.stream.Registry;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a stream's names in its sender's log too, and registers again those that Kafka has lost. The table of names gets each
+ * {@link Registry}'s version behind its names. So a name that is missing has been retired if that row is there, and otherwise
+ * lost. For one thread.
+ */
+final class Registrar {
+    private final String stream;
+    private final Consumers consumers;
+    private @Nullable Publication asked;
+    private Registry latest;
+    private boolean logged;
+
+    Registrar(String stream, Consumers consumers) {
+        this.stream = stream;
+        this.consumers = consumers;
+        this.latest = Registry.unseen(stream);
+    }
+
+    /**
+     * Whether the names that have just been read are all that there are. If not, the next round will have them.
+     *
+     * @param sweep whether it is time to log cursors that have only risen
+     */
+    boolean vouchFor(List<Registry.Name> names, Publication session, boolean sweep) throws InterruptedException {
+        if (!session.equals(asked)) {
+            Optional<Registry> kept = session.keep(Registry.unseen(stream));
+            if (kept.isEmpty()) {
+                return false;
+            }
+            logged = kept.get().version() > 0;
+            latest = logged ? kept.get() : latest;
+            asked = session;
+        }
+        long version = consumers.registryVersion(stream);
+        if (version < latest.version()) {
+            consumers.recall(latest);
+            return false;
+        }
+        boolean renamed = !consumersOf(names).equals(consumersOf(latest.names()));
+        if (renamed) {
+            consumers.setRegistryVersion(stream, ++version);
+        }
+        if (renamed || hasFallen(names) || (sweep && !(logged && names.equals(latest.names())))) {
+            latest = new Registry(stream, renamed ? version : latest.version(), names);
+            logged = latest.version() == 0 || session.keep(latest).equals(Optional.of(latest));
+        }
+        return true;
+    }
+
+    private boolean hasFallen(List<Registry.Name> names) {
+        return IntStream.range(0, names.size())
+                .anyMatch(i -> names.get(i).id() < latest.names().get(i).id());
+    }
+
+    private static List<String> consumersOf(List<Registry.Name> names) {
+        return names.stream().map(Registry.Name::consumer).toList();
+    }
+}
