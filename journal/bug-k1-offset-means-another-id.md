@@ -19,6 +19,7 @@ An offset was turned into an ID by whatever lay there now.
 The first fix had only the last two. They left a consumer that started in the quarter second before the move, and a late commit without a leader epoch.
 
 It also went on counting a group that was reset to the topic's first offset at its old ID, which a model that tested it found. Such a group now holds the whole topic again.
+So does one whose offset lies before the topic's start, which used to be moved forward to its old place. It is moved to the start, since Kafka's default would send it to the end.
 
 The refill at first made one fence for every two lost offsets. Two models that tested it deleted a topic with 20,000 foreign records, and output waited for 10,000 fences.
 One transaction now uses up 2,000 offsets. A new topic is filled like any other, since its groups' offsets may have outlived the old one.
@@ -34,7 +35,9 @@ that of a consumer which has read that far in the repaired topic, so no rule can
 The only cure is never to use the offset again, and Kafka gives out offsets only to records. That means one filler for each skipped ID, which in a new topic is the
 stream's whole history, while output waits. It was not built. Such a consumer's check of the previous ID stops it, and Kafka keeps its messages for `kestrel.keep.ms`.
 
+The same goes for an offset behind a fence that was lost before any leader had logged it, such as a deposed leader's. It can stand for two more IDs for each such fence.
+
 **Cost.** One more commit before a leader's first write to Kafka. Up to four rows a second for each stock consumer. One that commits without an epoch around a change of broker may get repeats.
 
 **Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, `aNewTopicMakesUp...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
-the open case and is expected to fail. `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFences...`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.
+the open case and is expected to fail. `BookmarksTest`, `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFences...`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.

@@ -14,6 +14,7 @@ A reader of a table also went on from its last offset if the table had grown bac
 
 **Open.** A name that no leader has yet seen has no copy. That is a quarter of a second, or as long as the stream's group has no leader or no contact with Kafka. Registering talks only to Kafka,
 and must work before the cluster starts, so it cannot wait for the copy.
+For the same reason the names that a copy of Kafka does have go back with it: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
 
 **Cost.** One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
 

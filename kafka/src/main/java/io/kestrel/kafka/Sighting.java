@@ -55,9 +55,6 @@ record Sighting(long offset, long id, int leaderEpoch) {
 
     /** A stock consumer resumes from its offset even if that has gone back, so a sure offset outranks {@code knownId}. */
     private long idBefore(Probe probe, TopicPartition partition, OffsetAndMetadata committed, long knownId) {
-        if (committed.offset() < probe.startOffset(partition)) {
-            return knownId;
-        }
         long endOffset = probe.stableOffset(partition);
         long sureOffset = Math.min(
                 endOffset, probe.endOfEpoch(partition, committed.leaderEpoch().orElse(leaderEpoch)));
@@ -69,7 +66,7 @@ record Sighting(long offset, long id, int leaderEpoch) {
             return Math.max(knownId, lastId.orElse(0L));
         }
         // It will read the whole topic, which may start beyond what it has read.
-        return lastId.orElseGet(() -> probe.first(partition, committed.offset(), endOffset)
+        return lastId.orElseGet(() -> probe.first(partition, probe.startOffset(partition), endOffset)
                 .map(first -> Math.min(knownId, first.after().id()))
                 .orElse(knownId));
     }

@@ -119,6 +119,28 @@ class KafkaCursorTest extends KafkaScenario {
     }
 
     @Test
+    void aStockConsumerThatIsResetToBeforeTheTopicsStartGetsAllThatIsLeft() {
+        publishAndStop(1, 100);
+        register("risk");
+        TopicPartition partition = settings.partition(STREAM);
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var consumers = new Consumers(brokers, probe)) {
+            commitOffset("risk", probe.offsetOf(partition, 51));
+            consumers.preserve(STREAM);
+            long startOffset = probe.offsetOf(partition, 21);
+            Brokers.await(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(startOffset)))
+                    .all());
+
+            commitOffset("risk", 0);
+            consumers.preserve(STREAM);
+
+            assertThat(consumers.cursors(STREAM)).containsExactly(new BusCall.Cursor("risk", 20));
+            assertThat(offsetOf("risk")).isEqualTo(startOffset);
+        }
+    }
+
+    @Test
     void aStockConsumerThatIsRunningCanBeRetired() {
         publishAndStop(1, 10);
         register("risk");

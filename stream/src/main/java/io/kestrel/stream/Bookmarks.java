@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import io.kestrel.protocol.Generations;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +25,7 @@ public final class Bookmarks {
      */
     public long place(Mark next, boolean afterGap) {
         Mark last = marks.get(next.stream);
-        long lacking = last == null || afterGap || next.id > last.id
+        long lacking = last == null || afterGap || Generations.of(next.id) != Generations.of(last.id)
                 ? 0
                 : Math.max(0, (last.offset - last.id) - (next.offset - next.id));
         if (lacking == 0) {
