@@ -14,6 +14,7 @@ so did one in the snapshot, the log or the ballot. A leader stopped when a follo
 | A stream's segment | A peer supplies it. The file stays until then, or until it is trimmed |
 | The snapshot, a log file or the ballot, at a start | It is renamed to `damaged-*`, and the node recovers from its peers |
 | A snapshot that a peer is fetching | The node takes another |
+| What a forced admission has prepared | It counts as none, so the node is not the first to lead. A model that read the first fix found this one missing |
 
 **Options.** The first fix left the snapshot and the log alone, because an error that passes would cost the node its vote. But a node that
 cannot start has no vote either, and a disk that is away altogether fails the rename too, so nothing is set aside. Reading the bad sector as zeros

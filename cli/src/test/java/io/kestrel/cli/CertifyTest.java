@@ -26,6 +26,11 @@ class CertifyTest {
 
             assertThat(local.ok("certify")).containsExactly("certified oms-1-a on 127.0.0.1");
             assertThat(local.ok("certify")).isEmpty();
+
+            Files.delete(cluster.secrets()
+                    .certificates()
+                    .privateKeyOf(cluster.config().node("bus-1-a")));
+            assertThat(local.ok("certify")).containsExactly("certified bus-1-a on 127.0.0.1");
         }
     }
 }

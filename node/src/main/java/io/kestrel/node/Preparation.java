@@ -43,15 +43,19 @@ final class Preparation {
     private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of());
     private @Nullable Worker worker;
 
-    /** A damaged file counts as none, so the node is then not the first to lead. */
+    /** A damaged or unreadable file counts as none, so the node is then not the first to lead. */
     Preparation(Platform platform, Disk disk, Handovers handovers) throws IOException {
         this.platform = platform;
         this.disk = disk;
         this.handovers = handovers;
         if (disk.list().contains(FILE)) {
             try (Disk.File file = disk.open(FILE)) {
-                Stored found = ENVELOPE.read(file, 0, Math.toIntExact(file.size()));
-                stored = found == null ? stored : found;
+                try {
+                    Stored found = ENVELOPE.read(file, 0, Math.toIntExact(file.size()));
+                    stored = found == null ? stored : found;
+                } catch (IOException badSector) {
+                    platform.log("the file " + FILE + " cannot be read: " + badSector.getMessage());
+                }
             }
             handovers.setPreparedIn(stored.term);
         }

@@ -45,9 +45,9 @@ public final class Certificates {
         return Files.exists(certificateOf(node));
     }
 
-    /** Whether the node has no certificate here, or one that has expired. */
+    /** Whether the node has no certificate or no key here, or a certificate that has expired. */
     public boolean lacksAt(NodeConfig node, Instant now) {
-        if (!has(node)) {
+        if (!has(node) || !Files.exists(privateKeyOf(node))) {
             return true;
         }
         try (InputStream pem = Files.newInputStream(certificateOf(node))) {

@@ -2,8 +2,11 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.platform.Disk;
 import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.world.SimDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,20 @@ class BadSectorTest {
         follower.host().crash();
         scenario.healAndAudit();
         assertThat(scenario.logOf(follower)).noneMatch(line -> line.contains("recovering"));
+    }
+
+    @Test
+    void aNodeThatCannotReadWhatAnAdmissionPreparedStarts() throws IOException {
+        follower.host().crash();
+        try (Disk.File file = follower.host().disk().root().create("admission")) {
+            file.write(0, ByteBuffer.allocate(64));
+        }
+        follower.host().disk().makeUnreadable("admission");
+
+        follower.host().start();
+
+        scenario.awaitLog(follower, "admission cannot be read");
+        scenario.healAndAudit();
     }
 
     @Test
