@@ -156,7 +156,9 @@ class WebSocketTest extends SharedVenue {
                 order(1, "I1", "1").replace("'price':'1'", "'price':1.5"),
                 "decimals as strings",
                 order(1, "I1", "1").replace("}", ",'tiff':'ioc'}"),
-                "no field [tiff]");
+                "no field [tiff]",
+                "{'type':'heartbeat','beat':1}",
+                "no field [beat]");
         for (var fault : faults.entrySet()) {
             try (JsonTrader json = logOn(5, 1, "")) {
                 assertThat(json.send(fault.getKey())

@@ -6,6 +6,7 @@ import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.TraderOptions;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -121,6 +122,28 @@ class SharesTest {
         hosts.forEach(host -> host.disk().setNearlyFull(false));
         floor.await("the bystander is served", () -> bystander.answers.size() == 2);
         assertThat(bystander.answers).containsExactly(Outcome.OVERLOADED, Outcome.ACCEPTED);
+    }
+
+    @Test
+    void whileFullDisksHoldRequestsBackOrdersGoOnlyWithTheirGateway() {
+        TradingFloor floor = new TradingFloor(1, 1L << 30, 128 << 20);
+        Seat bystander = floor.logOn(BYSTANDER, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
+        bystander.order(1, true, GTC);
+        floor.await("the order rests", () -> bystander.answers.size() == 1);
+        floor.exchange.group("oms-1").hosts().forEach(host -> host.disk().setNearlyFull(true));
+        floor.world.runFor(World.SECONDS);
+        Greedy greedy = new Greedy(floor.exchange, Greed.ORDERS, GREEDY, 20);
+        floor.world.runFor(17 * World.SECONDS);
+        greedy.leave();
+        bystander.order(1, true, IOC);
+        floor.world.runFor(7 * World.SECONDS);
+        assertThat(bystander.answers).as("requests are held back").hasSize(1);
+        assertThat(bystander.disconnects).isEmpty();
+        assertThat(floor.orders(BYSTANDER)).hasSize(1);
+
+        floor.gatewayHost.cutPower();
+        floor.world.runFor(7 * World.SECONDS);
+        assertThat(floor.orders(BYSTANDER)).isEmpty();
     }
 
     @Test
