@@ -11,9 +11,11 @@ setting, and for registering and retiring consumers.
 - *A condition, under rules 4.* A change carries the audit trail's next number, which its sender read first. The group remembers its last 4,096 changes
   (`RecentChanges`). Among those since that number, the same call gives its first answer again, and another value of the same setting refuses the call. If
   some are forgotten, it is refused too. The bus does the like for consumers (`Registrations`).
-- *For older clients, in the node* (`LateCopies`). A command on a link that has been silent for a second, or has outlived the node's lead, closes the link. A caller
-  that still waits comes again; one that has finished does not. A repeat on a sound link is not logged, since its original is answered there.
-  This leaves open a copy that is under a second late, and a resend by a client that still waits.
+- *For calls without one, in the node* (`LateCopies`). Such a setting closes its link if another link has sent one of its kind since this link began to watch. So does any command on a link
+  that has outlived the node's lead. A caller that still waits comes again; one that has finished does not. A repeat on a sound link is not logged, since its original is answered there.
+  This also covers the bus's copy of its consumers, and every setting and FIX save until rules 4 start.
+
+**Wrong first.** The node closed a link that had been silent for a second. That missed a copy which was less late, and a call that took over a second to arrive never got through.
 
 | Other options | Why not |
 | --- | --- |
@@ -30,6 +32,9 @@ and check `LAST_SETTING_STANDS`. They catch the planted bug `LATE_CHANGE_TAKES_E
 **Cost.** One more query for each change or registration, 160 KB of state, and a reconnect after a leader's pause. Of two conflicting changes at
 the same moment, one may be refused. An order's path is unchanged.
 
-**Open for older clients.** Their resend has the same bytes as a new call, on a new link, with a call number that every process starts afresh. No node can
-tell it from a second operator's `resume`, which must work. Only refusing those clients would close it, and an upgrade one node at a time needs them.
+**Open for older clients, with no fix possible.** An older client that is still waiting sends its call again on a new link. If the first copy had been applied and only its
+answer was lost, it is applied twice, and undoes what another operator did in between. Compare two runs. In one, `resume` is applied, its answer is lost, `halt` is applied,
+and the client resends. In the other, the answer arrives, the client exits, `halt` is applied, and the operator runs `resume` anew. The new leader sees the same log, the same key, a new link,
+the same call number (each process starts afresh) and the same bytes. It must do nothing in the first and resume in the second. Only refusing these clients would close it,
+and their programs must go on working. The client that resends has not been answered or abandoned, and its caller is told that the venue is open, which is true.
 `LateCallsTest.aCopyFromAnOlderClientUndoesNothing` is expected to fail.

@@ -1,75 +1,147 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.Host;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a command out of the log if it may be a copy that its caller has finished with. This is all that protects clients
- * whose commands carry no condition. It concerns only those who watch the lead: they ask several times a second, number their
+ * Keeps a command out of the log if it may be a copy that its caller has finished with. This is all that protects commands
+ * that carry no condition. It concerns only callers who watch the lead: they ask several times a second, number their
  * calls upwards, and send the unanswered ones again on a new link.
  */
 final class LateCopies {
-    /** Twice the time between a watcher's slowest questions. */
-    private static final long LAPSE_NS = 1_000_000_000;
+    private static final int RULES_WITH_CONDITIONS = 4;
 
-    private static final class Watcher {
-        long heardNs;
-        long lastCommand = Long.MIN_VALUE;
-        boolean lapsed;
+    private static final Set<Class<?>> OVERWRITING = Set.of(
+            OmsChange.SetTrading.class,
+            OmsChange.StopAccount.class,
+            OmsChange.SetLimits.class,
+            OmsChange.SetCapacity.class,
+            OmsChange.SetSupplyCap.class,
+            OmsChange.ClearAlarm.class);
+
+    /** A command of one {@code kind}, which may undo one of the {@code rival} kind. */
+    private record Setting(String kind, String rival, boolean hasCondition) {
+        Setting(String kind, boolean hasCondition) {
+            this(kind, kind, hasCondition);
+        }
     }
 
-    private final Platform platform;
+    private static final class Watcher {
+        /** The kinds of setting that other links have sent since this one began to watch. */
+        final Set<String> setByOthers = new HashSet<>();
+
+        long lastCommand = Long.MIN_VALUE;
+        boolean outlivedLead;
+        boolean overtaken;
+    }
+
     private final ReplicaView replica;
+    private final Host host;
+    private final String groupKind;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
 
-    LateCopies(Platform platform, ReplicaView replica) {
-        this.platform = platform;
+    LateCopies(ReplicaView replica, Host host, String groupKind) {
         this.replica = replica;
+        this.host = host;
+        this.groupKind = groupKind;
     }
 
     void onWatch(Session session) {
-        Watcher watcher = watchers.get(session);
-        if (watcher == null) {
-            watcher = new Watcher();
-            watcher.heardNs = platform.nanoTime();
-            watchers.put(session, watcher);
-        }
-        hear(watcher);
+        closeIfOvertaken(session, watchers.computeIfAbsent(session, first -> new Watcher()));
     }
 
     /** What was sent to this node as leader may have been answered by another. */
     void onLeadLost() {
-        watchers.values().forEach(watcher -> watcher.lapsed = true);
+        watchers.values().forEach(watcher -> watcher.outlivedLead = true);
     }
 
     /**
      * Whether a command goes on. A link that may hold old commands is closed, since only a caller who still waits will come
      * again. A repeat on a sound link needs nothing: its original is answered there.
      */
-    boolean admits(Session session, long call) {
-        Watcher watcher = watchers.get(session);
-        if (watcher == null || !replica.isLeading()) {
+    boolean admits(Session session, NodeMessage.Call call) {
+        if (!replica.isLeading()) {
             return true;
         }
-        hear(watcher);
-        if (watcher.lapsed) {
-            session.close();
+        Setting setting = settingOf(session.scope(), call.body());
+        Watcher watcher = watchers.get(session);
+        if (watcher != null && !isFresh(session, watcher, call.call(), setting)) {
             return false;
         }
-        boolean isNew = call > watcher.lastCommand;
-        watcher.lastCommand = Math.max(watcher.lastCommand, call);
-        return isNew;
+        if (setting != null) {
+            watchers.values().stream()
+                    .filter(other -> !other.equals(watcher))
+                    .forEach(other -> other.setByOthers.add(setting.kind));
+        }
+        return true;
     }
 
     void forget(Session session) {
         watchers.remove(session);
     }
 
-    private void hear(Watcher watcher) {
-        long nowNs = platform.nanoTime();
-        watcher.lapsed |= replica.isLeading() && nowNs - watcher.heardNs > LAPSE_NS;
-        watcher.heardNs = nowNs;
+    private boolean isFresh(Session session, Watcher watcher, long call, @Nullable Setting setting) {
+        if (watcher.outlivedLead) {
+            session.close();
+            return false;
+        }
+        if (call <= watcher.lastCommand) {
+            return false;
+        }
+        watcher.lastCommand = call;
+        if (setting != null && watcher.setByOthers.contains(setting.rival)) {
+            watcher.overtaken |= !(setting.hasCondition && checksConditions());
+        }
+        closeIfOvertaken(session, watcher);
+        return !watcher.overtaken;
+    }
+
+    /** Its earlier commands are answered first, or they would be sent again too. */
+    private static void closeIfOvertaken(Session session, Watcher watcher) {
+        if (watcher.overtaken && session.unansweredBytes == 0) {
+            session.close();
+        }
+    }
+
+    private boolean checksConditions() {
+        return host.machine().rules().started() >= RULES_WITH_CONDITIONS;
+    }
+
+    private @Nullable Setting settingOf(Scope sender, DirectBuffer command) {
+        if (groupKind.equals("oms") && (sender == Scope.ADMIN || sender == Scope.NODE)) {
+            return settingOf(OmsCall.CODEC.decode(command));
+        }
+        if (groupKind.equals("bus")
+                && sender == Scope.ADMIN
+                && BusCall.CODEC.decode(command) instanceof BusCall.Registration change) {
+            boolean hasCondition = change.nextNumber() != 0;
+            return change instanceof BusCall.Retire
+                    ? new Setting("retire", "register", hasCondition)
+                    : new Setting("register", "retire", hasCondition);
+        }
+        return null;
+    }
+
+    private @Nullable Setting settingOf(OmsCall call) {
+        if (call instanceof OmsCall.Admin admin
+                && OVERWRITING.contains(admin.change().getClass())) {
+            return new Setting(admin.change().getClass().getName(), admin.nextAuditNumber() != 0);
+        } else if (call instanceof OmsCall.KeepConsumers keep) {
+            return new Setting("consumers of bus " + keep.busGroup(), false);
+        } else if (call instanceof OmsCall.StoreNotes save && !checksConditions()) {
+            return new Setting("notes of account " + save.account(), false);
+        }
+        return null;
     }
 }

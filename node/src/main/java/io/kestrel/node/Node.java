@@ -110,7 +110,7 @@ public final class Node {
                 pressures,
                 confirmations,
                 platform.nanoTime());
-        lateCopies = new LateCopies(platform, replica);
+        lateCopies = new LateCopies(replica, host, Streams.kind(group));
         feeds = new Feeds(platform, group, replica, buffers, relays, tuning.streamSegmentBytes());
         detour = new Detour(platform, replica, replica.handovers(), routes, settings.electionTimeoutNs());
         memory = new MemorySurvey(platform, group, replica, host, proposer, new Survey(platform, key), config);
@@ -349,7 +349,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.Fence fence) {
                 requests.onFence(session, fence);
             } else if (message instanceof NodeMessage.Call call) {
-                if (call.query() || lateCopies.admits(session, call.call())) {
+                if (call.query() || lateCopies.admits(session, call)) {
                     requests.onCall(session, call, consumerCopy);
                 }
             } else if (message instanceof NodeMessage.Upkeep request) {

@@ -2,15 +2,21 @@ package io.kestrel.simulator.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Caller;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link holds a client's resume until after its halt. Like those of older releases, its changes carry no condition. */
 class LateCopyTest {
@@ -42,6 +48,52 @@ class LateCopyTest {
         floor.world.runFor(World.SECONDS);
 
         assertThat(state()).isEqualTo(TradingState.HALTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsOnlyJustLateTakesEffectOnlyIfItsCallerStillWaits(boolean waits) {
+        List<Caller> callers = new ArrayList<>();
+        Host other = floor.world.addHost("other", (platform, disk, scratchpad) -> {
+            Caller caller = new Caller(platform, List.of(first.member()), Operator.KEY);
+            callers.add(caller);
+            platform.add(nowNs -> {
+                caller.poll(nowNs);
+                return false;
+            });
+        });
+        other.start();
+        floor.world.runFor(World.SECONDS);
+        floor.world.network().linksOf(other).forEach(link -> link.stall(250 * World.MILLIS));
+        OmsCall resume = new OmsCall.Admin(Operator.KEY.identity(), new OmsChange.SetTrading(0, TradingState.OPEN));
+        long call = callers.get(0).call(false, OmsCall.CODEC.encode(resume), new Caller.Answer() {
+            @Override
+            public void onReply(DirectBuffer body) {}
+
+            @Override
+            public void onRejected(String cause) {
+                throw new AssertionError(cause);
+            }
+        });
+        floor.world.runFor(20 * World.MILLIS);
+        if (!waits) {
+            callers.get(0).cancel(call);
+        }
+        set(TradingState.HALTED);
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(state()).isEqualTo(waits ? TradingState.OPEN : TradingState.HALTED);
+        assertThat(callers.get(0).unanswered()).isZero();
+    }
+
+    /** As a long call on a slow link does. */
+    @Test
+    void aCallThatHasOnlyBeenSlowKeepsItsLink() {
+        List<SimLink> links = List.copyOf(floor.world.network().linksOf(operator.host()));
+        stallFor(1_500 * World.MILLIS);
+        set(TradingState.HALTED);
+
+        assertThat(floor.world.network().linksOf(operator.host())).containsAll(links);
     }
 
     @Test
