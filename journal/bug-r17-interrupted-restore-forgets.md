@@ -9,3 +9,7 @@ folders for another generation's. A restore that lacked nothing then needed `--a
 revocations of every such plan. Running the old folders under a lowered file would fail once half of them have been replaced.
 
 **Test.** `RestorePlanTest.anInterruptedRestoreGoesOnWithItsPlanAndAnotherKeepsItsRevocations`.
+
+**A second bug, from that fix.** A model that tested it saved the cluster's file and `generations` between a restore and `up`, traded, lost the machine and restored
+on the copy. The plan had no mark of a start, so generation 2 was used again and a trade's ID got a second content. A stored plan is now taken up only if a majority of
+every group's data folders is here, and none has had a leader in that generation. See `RestorePlanTest.aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan`.

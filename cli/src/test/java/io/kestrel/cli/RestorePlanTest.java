@@ -103,6 +103,27 @@ class RestorePlanTest {
     }
 
     @Test
+    void aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restore = "restore --bus-lost --accept-data-loss --from " + dir.resolve("backup");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("down");
+            local.ok(restore);
+            assertThat(local.ok(restore)).anyMatch(line -> line.startsWith("going on with the restore"));
+            local.ok("up");
+            local.ok("down");
+            // As in a copy from before the start.
+            Files.delete(local.dir().resolve("generations/2.started"));
+
+            Disks disks = new Disks(local, dir);
+            disks.erase("oms-1-a");
+            disks.erase("matching-1-a");
+
+            local.run(restore).failedWith(1, "nothing here proves which generations have been used");
+        }
+    }
+
+    @Test
     void theFoldersOfAnOldFilesMembersProveNoGenerationOnceTheGroupsHaveGrown() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 3")) {
             Path file = Cluster.fileIn(local.dir());

@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
  */
 final class GenerationSearch {
     private final Cluster cluster;
+    private final Map<String, List<NodeConfig>> foldersByGroup = new HashMap<>();
     private long highest;
     private boolean proven;
 
@@ -35,7 +36,6 @@ final class GenerationSearch {
         highest = Math.max(
                 new GenerationRecord(cluster.file()).highest(),
                 backup.manifest().generation());
-        Map<String, List<NodeConfig>> foldersByGroup = new HashMap<>();
         for (NodeProcess process : cluster.localProcesses()) {
             NodeConfig node = process.node();
             long generation = node.isReplica() && !Planner.outlivesRestore(node) ? ofFolder(cluster, node) : 0;
@@ -48,6 +48,31 @@ final class GenerationSearch {
             }
         }
         proven = foldersByGroup.values().stream().anyMatch(this::isMajority);
+    }
+
+    /**
+     * Whether this machine's folders show that no group has had a leader in a generation that was planned. It takes every group,
+     * since one may have run while the others had not. The stored plan shows nothing: it may be a copy from before the start.
+     */
+    boolean provesUnrun(long generation) throws IOException {
+        for (String group : new Wiring(cluster.config()).groups()) {
+            List<NodeConfig> folders = foldersByGroup.getOrDefault(group, List.of());
+            if (folders.isEmpty() || !isMajority(folders)) {
+                return false;
+            }
+            for (NodeConfig node : folders) {
+                if (ofFolder(cluster, node) >= generation && hasHadLeader(node)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasHadLeader(NodeConfig node) throws IOException {
+        try (FileDisk disk = FileDisk.lock(node.dataDir())) {
+            return new StoppedFolder(disk).lastMembers().isPresent();
+        }
     }
 
     /** By the group's log as well as by the file, which may be from before the members changed. */

@@ -109,8 +109,8 @@ public final class Planner {
     }
 
     /**
-     * The plan of an interrupted restore of this backup, if the choices allow it and it is still current. A new one would prove
-     * less, since the old generation's folders can no longer be run.
+     * The plan of an interrupted restore of this backup, if the choices allow it, it is still current and its generation has
+     * provably not run. A new one would prove less, since the old generation's folders can no longer be run.
      */
     public Optional<Plan> interrupted(Choices choices, boolean busLost) throws IOException {
         Optional<Plan> begun = unfinishedPlans().stream()
@@ -122,10 +122,14 @@ public final class Planner {
                         && choices.missingFolder() == null)
                 .findFirst();
         if (begun.isPresent()) {
+            requireStopped(node -> !outlivesRestore(node));
             try {
                 new GenerationRecord(cluster.file()).requireUnspent(begun.get());
                 new PlanAge(cluster, begun.get()).requireCurrent();
             } catch (KestrelException outdated) {
+                return Optional.empty();
+            }
+            if (!new GenerationSearch(cluster, backup).provesUnrun(begun.get().generation())) {
                 return Optional.empty();
             }
             report.accept(
