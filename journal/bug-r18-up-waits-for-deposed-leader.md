@@ -7,4 +7,4 @@ Seen once by a model that tested restores: "oms-1-a: no answer in 60000 ms". Its
 **Fix.** The node rejects such requests when it loses the lead. `setup`, `repair-bus` and `revoke` then ask the successor (`Maintenance.askLeader`), since all that
 they ask is safe to repeat.
 
-**Test.** `UpkeepTest.anOperatorsRequestFailsAsSoonAsItsLeaderIsDeposed`.
+**Tests.** `UpkeepTest.anOperatorsRequestFailsAsSoonAsItsLeaderIsDeposed`, and `AskLeaderTest` for the retry.

@@ -23,3 +23,6 @@ and for the other side `aTrueResendOfAPendingRequestGetsItsAnswerHoweverManyFoll
 
 **Cost.** One more round trip for a resend of a pending request, and a `too_old` in the gateway's count of answers for each probe. A resend from
 beyond the window now always gets `too_old`, where the replayed answer could win before.
+
+**Ruled out.** A model that read this fix asked whether the probe's reply could be lost while the connection lives, after which no other probe would be sent. It cannot. The gateway resubmits a request until
+order management has applied it, and passes unnumbered replies on from its live feed, not from the catch-up that `ReportsLost` gives up on. That feed skips nothing: any failure of it closes its sessions, and a new connection starts with no probe.
