@@ -46,7 +46,8 @@ public final class BusMachine implements Machine {
     record State(
             List<Topic> topics,
             @Since(2) int rules,
-            @Since(4) Registrations.State registrations) {}
+            @Since(4) Registrations.State registrations,
+            @Since(4) Lives.State lives) {}
 
     private static final Envelope<State> STATE = new Envelope<>(State.class);
 
@@ -54,6 +55,7 @@ public final class BusMachine implements Machine {
     private final NavigableMap<String, NavigableMap<String, Long>> cursors = new TreeMap<>();
     private final Owners owners = new Owners();
     private final Registrations registrations = new Registrations();
+    private final Lives lives = new Lives();
     private int rules = 1;
 
     public BusMachine(Outboxes outboxes) {
@@ -66,11 +68,12 @@ public final class BusMachine implements Machine {
                 || (Streams.isValidName(stream) && (rules >= 2 || cursors.size() < FIRST_MAX_STREAMS));
     }
 
-    /** Those of the venue's own streams that this group has. */
-    public List<String> venueStreams() {
-        return cursors.keySet().stream()
-                .filter(stream -> !BusCall.isGuestStream(stream))
-                .toList();
+    public List<String> streams() {
+        return List.copyOf(cursors.keySet());
+    }
+
+    public Lives lives() {
+        return lives;
     }
 
     /** The subject of the publish key whose stream this is, or empty. */
@@ -155,9 +158,23 @@ public final class BusMachine implements Machine {
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
         BusCall call = BusCall.CODEC.decode(body);
-        return describe(
-                call.stream(),
-                call instanceof BusCall.Registration change && rules >= 4 ? applyInOrder(change) : apply(call));
+        boolean was = isRegistered(call);
+        String error = call instanceof BusCall.Registration change && rules >= 4 ? applyInOrder(change) : apply(call);
+        if (rules >= 4 && was != isRegistered(call)) {
+            if (was) {
+                lives.end(call.stream(), call.consumer());
+            } else if (call instanceof BusCall.Recall recall) {
+                lives.recall(new Lives.Life(call.stream(), call.consumer(), recall.bornMs()));
+            } else {
+                lives.begin(call.stream(), call.consumer(), timeMs);
+            }
+        }
+        return describe(call.stream(), error);
+    }
+
+    private boolean isRegistered(BusCall call) {
+        return cursors.getOrDefault(call.stream(), Collections.emptyNavigableMap())
+                .containsKey(call.consumer());
     }
 
     private String applyInOrder(BusCall.Registration call) {
@@ -212,6 +229,7 @@ public final class BusMachine implements Machine {
         State state = STATE.read(image);
         startRules(Math.max(1, state.rules), 0);
         registrations.restore(state.registrations);
+        lives.restore(state.lives);
         for (Topic topic : state.topics) {
             owners.restore(topic.stream, topic.owner);
             Map<String, Long> consumers = consumersOf(topic.stream);
@@ -293,7 +311,8 @@ public final class BusMachine implements Machine {
                         .map(stream -> new Topic(stream, listed(stream), owners.of(stream)))
                         .toList(),
                 rules,
-                registrations.state());
+                registrations.state(),
+                lives.state());
     }
 
     private List<BusCall.Cursor> listed(String stream) {

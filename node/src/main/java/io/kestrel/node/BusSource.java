@@ -81,7 +81,15 @@ final class BusSource implements Source, Caller.Answer {
 
     @Override
     public void onReply(DirectBuffer body) {
-        committedId = BusCall.Cursors.CODEC.decode(body).error().isEmpty() ? sentId : 0;
+        BusCall.Cursors answer = BusCall.Cursors.CODEC.decode(body);
+        committedId = answer.error().isEmpty() ? sentId : 0;
+        if (sentId > 0
+                && answer.consumers().stream()
+                        .noneMatch(cursor -> cursor.consumer().equals(consumer))) {
+            // The bus has lost this group's registration, and would trim what it has not read.
+            sentId = 0;
+            caller.call(false, BusCall.CODEC.encode(new BusCall.Register(stream, consumer)), this);
+        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
@@ -11,14 +10,16 @@ import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bus leader keeps a copy of its outside consumers' cursors in the first order-management group, since no sender would refill
+ * A bus leader keeps a copy of its consumers and their cursors in the first order-management group, since no sender would refill
  * those. It confirms a change once the copy has it. A member whose disk may be old first recalls whatever the copy has.
  */
 final class ConsumerCopy {
@@ -42,6 +43,8 @@ final class ConsumerCopy {
     /** What order management is known to hold. */
     private @Nullable List<NamedConsumer> copied;
 
+    /** The streams and names that are registered both here and there. */
+    private Set<List<String>> assured = new HashSet<>();
     /** An earlier release keeps no copy. */
     private boolean unsupported;
 
@@ -80,11 +83,32 @@ final class ConsumerCopy {
         return recalled;
     }
 
-    /** What sends the reply to a command, as soon as that may be. */
-    Consumer<Runnable> replierOf(Session session, DirectBuffer command) {
-        return active && isCopied(BusCall.CODEC.decode(command))
-                ? reply -> replies.hold(session, reply)
-                : Runnable::run;
+    /** What sends the reply to a log's command, as soon as that may be. */
+    Consumer<DirectBuffer> replierOf(Session session, DirectBuffer command, Consumer<DirectBuffer> reply) {
+        if (!active) {
+            return reply;
+        }
+        BusCall call = BusCall.CODEC.decode(command);
+        return body -> {
+            BusCall.Cursors answer = BusCall.Cursors.CODEC.decode(body);
+            if (answer.error().isEmpty() && needsCopy(call)) {
+                replies.hold(session, call, answer, sent -> reply.accept(BusCall.Cursors.CODEC.encode(sent)));
+            } else {
+                reply.accept(body);
+            }
+        };
+    }
+
+    /** A reader's {@code open} is a commit of nothing. */
+    private boolean needsCopy(BusCall call) {
+        if (call instanceof BusCall.Commit commit) {
+            return commit.id() > 0 && !BusCall.isReserved(call.consumer()) && !BusHolds.isHold(call.consumer());
+        }
+        List<String> name = List.of(call.stream(), call.consumer());
+        if (call instanceof BusCall.Retire) {
+            assured.remove(name);
+        }
+        return !BusHolds.isHold(call.consumer()) && !assured.contains(name);
     }
 
     void forget(Session session) {
@@ -95,6 +119,8 @@ final class ConsumerCopy {
     void onLeadChanged() {
         hangUp();
         copied = null;
+        assured = new HashSet<>();
+        replies.onLeadChanged();
         confirming = false;
         checkedNs = lookedNs - RECHECK_NS;
     }
@@ -108,11 +134,14 @@ final class ConsumerCopy {
         Caller caller = oms == null ? dial.get() : oms;
         oms = caller;
         caller.poll(nowNs);
-        replies.poll();
-        if (caller.unanswered() > 0 || confirming || nowNs - lookedNs < LOOK_NS) {
+        if (nowNs - lookedNs < LOOK_NS) {
             return;
         }
         lookedNs = nowNs;
+        replies.poll();
+        if (caller.unanswered() > 0 || confirming) {
+            return;
+        }
         if (nowNs - checkedNs >= (recalled && (copied != null || unsupported) ? RECHECK_NS : RECALL_NS)) {
             checkedNs = nowNs;
             ask(caller, new OmsCall.GetVenue(), venue -> onVenue(caller, venue));
@@ -138,40 +167,26 @@ final class ConsumerCopy {
         if (!(reply instanceof OmsReply.Consumers copy)) {
             return;
         }
-        List<NamedConsumer> lost = recalled ? List.of() : lost(copy.consumers());
-        if (lost.isEmpty()) {
+        List<BusCall> missed = recalled ? List.of() : ConsumerList.missedBy(host, copy.consumers());
+        if (missed.isEmpty()) {
             recalled = true;
             copied = copy.consumers();
             comparedNumber = NONE;
         }
-        for (NamedConsumer consumer : lost) {
-            // Members of an earlier release know only how to register it.
-            BusCall call = host.machine().rules().started() >= BusCall.Recall.RULES
-                    ? new BusCall.Recall(consumer.stream(), consumer.name(), consumer.committedId())
-                    : new BusCall.Register(consumer.stream(), consumer.name());
+        for (BusCall call : missed) {
             proposer.propose(
                     new LogCommand.Call(BusCall.CODEC.encode(call)),
-                    applied -> recalled |= consumer.equals(lost.get(lost.size() - 1)));
+                    applied -> recalled |= call.equals(missed.get(missed.size() - 1)));
         }
-    }
-
-    private List<NamedConsumer> lost(List<NamedConsumer> copy) {
-        List<NamedConsumer> own = own();
-        return copy.stream()
-                .filter(kept -> own.stream()
-                        .noneMatch(held -> held.stream().equals(kept.stream())
-                                && held.name().equals(kept.name())
-                                && held.committedId() >= kept.committedId()))
-                .toList();
     }
 
     /** A leader that has been deposed must not overwrite its successor's copy. */
     private void keep(Caller caller) {
-        List<NamedConsumer> own = own();
+        List<NamedConsumer> own = ConsumerList.of(host);
         long number = replies.lastNumber();
         comparedNumber = number;
         if (own.equals(copied)) {
-            replies.releaseThrough(number);
+            onCopied(own, number);
             return;
         }
         confirming = true;
@@ -180,28 +195,18 @@ final class ConsumerCopy {
             copied = null;
             ask(caller, new OmsCall.KeepConsumers(busGroup, own), reply -> {
                 if (reply instanceof OmsReply.Done) {
-                    copied = own;
-                    replies.releaseThrough(number);
+                    onCopied(own, number);
                 }
             });
         });
     }
 
-    private List<NamedConsumer> own() {
-        return ((BusMachine) host.machine())
-                .venueStreams().stream()
-                        .flatMap(stream -> NewBus.cursorsOf(host, stream)
-                                .filter(cursor -> isOutside(cursor.consumer()))
-                                .map(cursor -> new NamedConsumer(stream, cursor.consumer(), cursor.id())))
-                        .toList();
-    }
-
-    private static boolean isCopied(BusCall call) {
-        return !BusCall.isGuestStream(call.stream()) && isOutside(call.consumer());
-    }
-
-    private static boolean isOutside(String consumer) {
-        return !BusCall.isReserved(consumer) && !BusHolds.isHold(consumer);
+    private void onCopied(List<NamedConsumer> own, long number) {
+        copied = own;
+        if (number == replies.lastNumber()) {
+            assured = ConsumerList.living(own).keySet();
+        }
+        replies.releaseThrough(number);
     }
 
     void hangUp() {

@@ -1,16 +1,36 @@
 package io.kestrel.node;
 
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.BusCall;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** A bus's replies that wait for a second copy of what they confirm, or until the bus can no longer lose it with its tail. */
 final class HeldReplies {
-    private record Held(long number, long sinceNs, Session session, Runnable reply) {}
+    /** Less than a consumer waits, so that it learns the cause. */
+    private static final long LONGEST_NS = 20_000_000_000L;
+
+    private record Held(
+            long number,
+            long safeNs,
+            long endNs,
+            Session session,
+            BusCall.Cursors answer,
+            Consumer<BusCall.Cursors> reply) {}
+
+    /** Since when a consumer has been at this cursor, or has had none. */
+    private record Standing(List<BusCall.Cursor> cursor, long sinceNs) {}
 
     private final Platform platform;
     private final long marginNs;
     private final Deque<Held> held = new ArrayDeque<>();
+    /** By stream and name, so that a call that is repeated does not wait the whole margin again. */
+    private final Map<List<String>, Standing> standings = new HashMap<>();
+
     private long lastNumber;
 
     HeldReplies(Platform platform, long marginNs) {
@@ -18,9 +38,18 @@ final class HeldReplies {
         this.marginNs = marginNs;
     }
 
-    void hold(Session session, Runnable reply) {
+    void hold(Session session, BusCall call, BusCall.Cursors answer, Consumer<BusCall.Cursors> reply) {
+        long nowNs = platform.nanoTime();
+        List<BusCall.Cursor> cursor = answer.consumers().stream()
+                .filter(each -> each.consumer().equals(call.consumer()))
+                .toList();
+        Standing standing = standings.merge(
+                List.of(call.stream(), call.consumer()),
+                new Standing(cursor, nowNs),
+                (before, now) -> before.cursor.equals(cursor) ? before : now);
+        lastNumber++;
         if (!session.isClosed()) {
-            held.add(new Held(++lastNumber, platform.nanoTime(), session, reply));
+            held.add(new Held(lastNumber, standing.sinceNs + marginNs, nowNs + LONGEST_NS, session, answer, reply));
         }
     }
 
@@ -31,17 +60,41 @@ final class HeldReplies {
 
     void releaseThrough(long number) {
         while (!held.isEmpty() && held.getFirst().number <= number) {
-            held.remove().reply.run();
+            Held first = held.remove();
+            first.reply.accept(first.answer);
+        }
+        if (number == lastNumber) {
+            standings.clear();
         }
     }
 
     void poll() {
-        while (!held.isEmpty() && platform.nanoTime() - held.getFirst().sinceNs >= marginNs) {
-            held.remove().reply.run();
-        }
+        long nowNs = platform.nanoTime();
+        List<Held> due = held.stream().filter(each -> isDue(each, nowNs)).toList();
+        held.removeIf(each -> isDue(each, nowNs));
+        due.forEach(each -> each.reply.accept(nowNs - each.safeNs >= 0 ? each.answer : unconfirmed(each.answer)));
     }
 
     void forget(Session session) {
         held.removeIf(reply -> reply.session.equals(session));
+    }
+
+    /** Another leader may change any consumer. */
+    void onLeadChanged() {
+        standings.clear();
+    }
+
+    private static boolean isDue(Held reply, long nowNs) {
+        return nowNs - reply.safeNs >= 0 || nowNs - reply.endNs >= 0;
+    }
+
+    private static BusCall.Cursors unconfirmed(BusCall.Cursors answer) {
+        return new BusCall.Cursors(
+                "the bus has done this, but cannot confirm it until oms-1 has a copy or trim_margin_ms has passed;"
+                        + " oms-1 does not answer. It is safe to repeat",
+                answer.trimmed(),
+                answer.tail(),
+                answer.consumers(),
+                answer.nextNumber());
     }
 }

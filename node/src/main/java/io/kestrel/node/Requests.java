@@ -173,15 +173,13 @@ final class Requests {
                 query(session, number, body);
             }));
         } else {
-            Consumer<Runnable> replier = consumers.replierOf(session, call.body());
-            session.charge(bytes);
-            proposer.propose(new LogCommand.Call(machine.entryFor(session.link.identity(), call.body())), applied -> {
-                DirectBuffer answer = Writer.copyOf(requireNonNull(applied.reply()));
-                replier.accept(() -> {
-                    session.onAnswered(bytes);
-                    reply(session, number, answer);
-                });
+            DirectBuffer command = machine.entryFor(session.link.identity(), call.body());
+            Consumer<DirectBuffer> replier = consumers.replierOf(session, command, answer -> {
+                session.onAnswered(bytes);
+                reply(session, number, answer);
             });
+            session.charge(bytes);
+            proposer.propose(new LogCommand.Call(command), applied -> replier.accept(requireNonNull(applied.reply())));
         }
     }
 

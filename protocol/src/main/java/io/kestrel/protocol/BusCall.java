@@ -67,7 +67,7 @@ public sealed interface BusCall {
 
     /** The bus's own: a cursor that it had confirmed before it lost its tail. It may be beyond what has been refilled. */
     @Tag(5)
-    record Recall(String stream, String consumer, long id) implements BusCall {
+    record Recall(String stream, String consumer, long id, long bornMs) implements BusCall {
         /** The version of the rules that it needs. */
         public static final int RULES = 4;
     }

@@ -117,7 +117,8 @@ public sealed interface OmsCall {
         public static final int RULES = 4;
     }
 
-    record NamedConsumer(String stream, String name, long committedId) {}
+    /** {@code bornMs} tells one registration of the name from the next. Those that are retired come first. */
+    record NamedConsumer(String stream, String name, long committedId, long bornMs, boolean retired) {}
 
     /** Answered with {@link OmsReply.Consumers}. */
     @Tag(81)
