@@ -7,8 +7,9 @@ Found by a model that stopped oms-2 and revoked the key of an account in oms-1. 
 **Fix.** Each order-management group is asked and changed on a thread of its own (`Revocation`). Replicated groups with a leader go first. The command then fails, naming the rest.
 
 The replicas are told meanwhile, not first, and gateways and ledgers follow every order-management group's list, so they hear of it beside a lost `oms-1` too.
-The failure names the `--serial` to run it again with: a model found that a plain second run said that nothing new was revoked.
+A model found that a plain second run failed with "nothing new was revoked", since `up` had meanwhile copied the revocation. The cluster cannot tell that from a key that was revoked long ago,
+so a run leaves an empty file `revoking-SCOPE-SUBJECT` beside the cluster's file until it succeeds, and the next run then succeeds too. For another machine, the failure names the `--serial`.
 
 **Test.** `LostGroupTest`.
 
-**Cost.** A gateway or ledger asks each order-management group once a second.
+**Cost.** A gateway or ledger asks each order-management group twice a second.

@@ -1,4 +1,4 @@
-# T2: a revoked key worked on a replica at every restart
+# T2: a revoked key worked on a replica at every restart, and on one that was cut off
 
 Found by a model that tested the keys of 0.3.0.
 
@@ -7,31 +7,35 @@ Found by a model that tested the keys of 0.3.0.
 **Cause.** The port asked the applied state, which after a start is the snapshot's until the replay gets further. The same held for a
 revocation that the node had missed while it was down, frozen or cut off.
 
-**Fix.** `node` `Revocations` knows how much the node can know:
+**First fix.** Requests waited until the node had caught up with a leader, but with no leader for 2 s it went by its own log. So a replica that was cut off
+served its streams to a key that had been revoked since, and that key could prepare and force its admission. A ledger that was cut off served the record.
+A frozen follower also took the old heartbeats in its socket for news.
 
-| State | Refuses | Other outside keys get |
-| --- | --- | --- |
-| Starting, thawing or catching up | What the snapshot or the log revokes, applied or not | Status. The rest waits |
-| No leader for 2 s | The same | Everything but a snapshot |
-| Has applied what its leader had committed | What is applied | Everything |
+**Fix.** A lease. A process serves an outside key only if it has every revocation that is over 2 s old, and `revoke` waits that long before it succeeds.
+
+| Process | How it knows |
+| --- | --- |
+| A leader | A majority has answered a round of heartbeats that began at a known time |
+| A follower | It stamps its answers with its own clock. A heartbeat returns the stamp, less the age of the leader's proof, so a delay only makes it older |
+| A ledger | It counts from when it asked any order-management group for the list |
+
+One that cannot tell holds requests and open subscriptions, and refuses within 5 s. The survivor of a lost majority is in the same position, so `restore`, `force-admission`,
+`sync` and readings of a ledger use a key that is made from the cluster's secret, which no command prints and whose holder could make any key anyway.
 
 | Option that lost | Why |
 | --- | --- |
-| Serve nobody until the node's own log is applied | A leaderless node never applies its log's end, and `status` would be blind during a replay. Reading the tags of the unapplied entries is quick |
-| Serve nobody without a leader | A forced admission, and reading what is left before a restore, happen only then |
-| Refuse, in place of waiting | A command right after a start would fail by chance |
+| Have `revoke` fail until every member has confirmed | It could not succeed beside a dead host, and would miss a removed member that still runs |
+| Count from when a heartbeat arrives | It may have waited in a socket. Only a leader of 0.3.0 or earlier, which returns no stamp, is taken that way |
+| Have every replica ask order management | More links, and the bus's readers would depend on another group |
+| Refuse at once, in place of waiting | A command right after a start would fail by chance |
 
-My first version waited for any leader that was heard. A leader that was forced in cannot commit until a second member is forced too, and that
-member would have held the request for good. So a leader counts only once it has committed in its own term.
+A new leader also drops what was prepared by a key that its log revokes, which a model that tested the first fix had used to revoke a trader's key.
 
-**A second case.** A model that tested the fix had a revoked admin key prepare such a replica for a forced admission. At its next lead the replica revoked a trader's key
-as it had been told. A new leader now drops what was prepared by a key that its log revokes. See `whatARevokedKeyLeavesWithACutOffReplicaIsNotCarriedOut`.
+**What is left.** A process that cannot tell still gives its status and metrics to any key that it does not know to be revoked. Those hold no orders or balances,
+and a good key needs them most when there is no leader. The two cannot be told apart there.
 
-**Open.** A replica that is cut off from its group for over 2 s serves a key that was revoked since, until it is back. It sees exactly what the survivor of a lost
-majority sees, whose consumers must drain it and whose operator must force it, so no rule of its own can serve one and refuse the other. What it can
-hand out all precedes the revocation in the log, so the key could have read it while valid. An admin key can also force its admission. Any replica tells such a key its
-status until it has the revocation. `OutsideKeysTest.aReplicaThatIsCutOffRefusesAKeyThatWasRevokedSince` is expected to fail.
+**Cost.** `revoke` takes 2.1 s longer, except for a trader's key. With `--key-file`, a replica that has no leader cannot be read or forced, and a ledger cannot be read while no
+order-management group has a leader. Gateways and ledgers ask for the list twice a second. Heartbeats are at most 250 ms apart, and they and their answers are up to 10 bytes longer;
+other appends and answers, 1 byte.
 
-**Cost.** A request to a replica waits up to 2 s after its start if its group has no leader, and while it catches up.
-
-**Tests.** `OutsideKeysTest` in the simulator.
+**Tests.** `OutsideKeysTest` in the simulator, and `SqliteTest` for the ledger.

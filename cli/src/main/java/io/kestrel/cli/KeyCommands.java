@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.platform.Identity;
@@ -11,6 +12,7 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -90,6 +92,7 @@ final class KeyCommands {
             if (revocation.keys().contains(cluster.adminKey().identity())) {
                 throw new IllegalArgumentException("this command is using that key; give it another with --key-file");
             }
+            boolean resumes = Serials.beginRevoking(cluster, named);
             Maintenance replicas = new Maintenance(cluster, System.out::println);
             List<String> failures = revocation.run(
                     serial == null,
@@ -101,10 +104,15 @@ final class KeyCommands {
                                 .map(its -> "--serial " + its)
                                 .collect(Collectors.joining(", and with ")));
             }
+            if (named.reachesReplicas()) {
+                // By then a process that has missed it has stopped serving outside keys. Clocks may run a little apart.
+                Await.until(Duration.ofNanos(Identity.REVOCATION_DELAY_NS * 21 / 20), () -> false);
+            }
+            Serials.endRevoking(cluster, named);
             Collection<Integer> serials = revocation.serials;
             String which = (serials.size() > 1 ? "serials " : "serial ")
                     + serials.stream().map(String::valueOf).collect(Collectors.joining(", "));
-            if (serial == null && !revocation.isNews()) {
+            if (serial == null && !revocation.isNews() && !resumes) {
                 throw new KestrelException(
                         "nothing new was revoked: " + which + " had been revoked before, and no other is known here; "
                                 + "name a key that was printed elsewhere with --serial");

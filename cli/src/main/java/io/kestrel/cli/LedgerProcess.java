@@ -19,7 +19,7 @@ final class LedgerProcess {
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
             RevokedKeys revoked = start.followRevocations();
-            var revocations = new Ledger.Revocations(revoked::contains, revoked::isKnown);
+            var revocations = new Ledger.Revocations(revoked::contains, revoked::isCurrent);
             Ledger ledger = loop.call(
                     () -> new Ledger(loop, start.config(), start.node().name(), bus, connections::node, revocations));
             start.watch().onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));

@@ -6,6 +6,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,26 @@ final class Serials {
             }
         }
         return serials;
+    }
+
+    /** Returns whether an earlier run here did not finish. The next then succeeds, though {@code up} may have done the rest. */
+    static boolean beginRevoking(Cluster cluster, Identity subject) {
+        File mark = markOf(cluster, subject);
+        try {
+            return !mark.createNewFile();
+        } catch (IOException unwritable) {
+            // That must not keep a key alive.
+            return false;
+        }
+    }
+
+    static void endRevoking(Cluster cluster, Identity subject) {
+        var unused = markOf(cluster, subject).delete();
+    }
+
+    private static File markOf(Cluster cluster, Identity subject) {
+        String name = "revoking-" + subject.scope().name().toLowerCase(Locale.ROOT) + "-" + subject.subject();
+        return cluster.file().resolveSibling(name).toFile();
     }
 
     private static String prefixOf(Identity key) {

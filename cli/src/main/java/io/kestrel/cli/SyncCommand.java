@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "sync",
         description = "Print a range of a stream from one node's buffer as CSV: all of it, or nothing and exit 3.")
-final class SyncCommand extends ClusterCommand {
+final class SyncCommand extends RecoveryCommands.RecoveryCommand {
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
     @Option(names = "--node", paramLabel = "NODE", required = true, description = "The node to read from.")
@@ -29,7 +29,7 @@ final class SyncCommand extends ClusterCommand {
     private long toId;
 
     @Override
-    void run(Cluster cluster) throws IOException {
+    void recover(Cluster cluster) throws IOException {
         StreamCsv csv = new StreamCsv(stream);
         if (fromId < 1 || toId < fromId) {
             throw new IllegalArgumentException(

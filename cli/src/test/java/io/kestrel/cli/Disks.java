@@ -61,7 +61,7 @@ record Disks(TestCluster local, Path shelf) {
         IoUtil.delete(folderOf(node).toFile(), false);
     }
 
-    private void putBack(String node, Path stale) throws IOException {
+    void putBack(String node, Path stale) throws IOException {
         local.ok("stop " + node);
         erase(node);
         copy(stale, folderOf(node));

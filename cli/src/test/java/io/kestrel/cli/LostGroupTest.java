@@ -46,6 +46,12 @@ class LostGroupTest {
             assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
 
             assertGatewayHearsWhileReplicasAreAwaited(local, cluster);
+
+            local.ok("start oms-1-a");
+            // As up does, if the lost group is not the first.
+            groups.get(0).change(new OmsChange.Revoke(new Identity(Scope.TRADE, "2", 1)));
+            local.ok("revoke trade 2");
+            local.run("revoke trade 2").failedWith(1, "nothing new was revoked");
         }
     }
 

@@ -166,6 +166,60 @@ class RecoveredReadersTest {
     }
 
     @Test
+    void aLostTailTakesNeitherANewGroupNorAGuestsConsumerNorARetirement() throws IOException {
+        setMarginMs(3_600_000);
+        local.ok("up");
+        local.ok("register" + RISK);
+        local.ok("register-consumer --stream changes-1 back");
+        Path older = disks.copyOf(BUS);
+        local.ok("add-group oms");
+        local.ok("register-consumer --stream prices reader");
+        local.ok("retire" + RISK);
+        local.ok("retire-consumer --stream changes-1 back");
+        local.ok("register-consumer --stream changes-1 back");
+
+        disks.goBackUnnoticed(BUS, older);
+
+        assertThat(consumersOf("results-1")).contains("oms-1", "oms-2");
+        assertThat(consumersOf("prices")).containsExactly("reader");
+        assertThat(consumersOf(CHANGES)).contains("back").doesNotContain("risk");
+    }
+
+    @Test
+    void aRetirementThatOrderManagementMissedOutlastsARebootOfTheBus() throws IOException {
+        setMarginMs(3_600_000);
+        local.ok("up");
+        local.ok("register" + RISK);
+        local.ok("stop " + OMS);
+        setMarginMs(100);
+        local.ok("stop " + BUS);
+        local.ok("start " + BUS);
+        local.ok("retire" + RISK);
+
+        disks.goBackUnnoticed(BUS, disks.copyOfStopped(BUS));
+        local.ok("start " + OMS);
+
+        assertThat(consumersOf(CHANGES)).doesNotContain("risk");
+    }
+
+    @Test
+    void aConsumerOpensWhileOrderManagementIsAwayHoweverLongTheMargin() throws IOException {
+        setMarginMs(3_600_000);
+        local.ok("up");
+        local.ok("register" + RISK);
+        try (Cluster reader = Cluster.open(Cluster.fileIn(local.dir()), local.keyFile("read risk"))) {
+            local.ok("verify");
+            local.ok("stop " + OMS);
+            local.ok("stop " + BUS);
+            local.ok("start " + BUS);
+
+            try (var consumer = StreamConsumer.open(reader.bus(), CHANGES, "risk")) {
+                assertThat(consumer.poll(TestCluster.PATIENCE)).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
     void aBusWhoseSurvivorMissedARegistrationRecallsIt() throws IOException {
         local.close();
         create(3);
@@ -186,6 +240,33 @@ class RecoveredReadersTest {
         local.ok("force-admission --accept-data-loss " + BUS);
 
         assertThat(changes().consumers()).anyMatch(cursor -> cursor.consumer().equals("risk"));
+    }
+
+    @Test
+    void aMemberThatKeptItsDiskRecallsWhatItMissedAndTheOthersLost() throws IOException {
+        local.close();
+        create(3);
+        setMarginMs(3_600_000);
+        local.ok("up");
+        List<String> others = List.of("bus-1-b", "bus-1-c");
+        List<Path> older = List.of(disks.copyOf(others.get(0)), disks.copyOf(others.get(1)));
+        local.ok("register-consumer --stream changes-1 later-than-the-copies");
+        local.ok("verify");
+        local.ok("stop " + BUS);
+        local.ok("register" + RISK);
+        kill(others.get(0), others.get(1));
+        try (Cluster cluster = local.open()) {
+            for (String member : others) {
+                disks.putBack(member, older.get(others.indexOf(member)));
+                SharedScratchpad.delete(cluster.config().id(), member);
+            }
+        }
+
+        for (String member : List.of(BUS, others.get(0), others.get(1))) {
+            local.ok("start " + member);
+        }
+
+        assertThat(consumersOf(CHANGES)).contains("risk");
     }
 
     @Test
@@ -284,6 +365,14 @@ class RecoveredReadersTest {
         disks.startOn("matching-1-a", stale);
         Run.kestrel(List.of("force-admission", "--config", old.toString(), "--accept-data-loss", "matching-1-a"))
                 .failedWith(1, "copy the current file here");
+    }
+
+    private List<String> consumersOf(String stream) throws IOException {
+        try (Cluster cluster = local.open()) {
+            return cluster.bus().call(new BusCall.Describe(stream), TestCluster.PATIENCE).consumers().stream()
+                    .map(BusCall.Cursor::consumer)
+                    .toList();
+        }
     }
 
     private void kill(String... nodes) throws IOException {

@@ -7,6 +7,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,25 +19,35 @@ import org.jspecify.annotations.Nullable;
  * still holds while the group is away. Poll it on the loop, and ask it on any thread.
  */
 public final class RevokedKeys implements Caller.Answer {
-    private static final long EVERY_NS = 1_000_000_000;
+    private static final long EVERY_NS = 500_000_000;
 
+    private final Platform platform;
     private final Caller caller;
     private final Set<Identity> revoked;
+    /** Those that share these keys, this one included. */
+    private final List<RevokedKeys> lists;
+
     private volatile boolean known;
+    private long askedNs;
+    private long knownNs;
     private int count;
     private @Nullable Identity last;
     private long nextAskNs;
 
     public RevokedKeys(Platform platform, List<Member> omsMembers, Key key) {
-        this(platform, omsMembers, key, ConcurrentHashMap.newKeySet());
+        this(platform, omsMembers, key, ConcurrentHashMap.newKeySet(), new ArrayList<>());
     }
 
     /** Follows another group's list, and adds its keys to those of {@code first}, whose group may be lost. */
     public RevokedKeys(Platform platform, List<Member> omsMembers, Key key, RevokedKeys first) {
-        this(platform, omsMembers, key, first.revoked);
+        this(platform, omsMembers, key, first.revoked, first.lists);
     }
 
-    private RevokedKeys(Platform platform, List<Member> omsMembers, Key key, Set<Identity> revoked) {
+    private RevokedKeys(
+            Platform platform, List<Member> omsMembers, Key key, Set<Identity> revoked, List<RevokedKeys> lists) {
+        this.platform = platform;
+        this.lists = lists;
+        lists.add(this);
         this.revoked = revoked;
         this.caller = new Caller(platform, omsMembers, key);
         this.nextAskNs = platform.nanoTime();
@@ -45,6 +56,13 @@ public final class RevokedKeys implements Caller.Answer {
     /** Whether the whole list has been read at least once. */
     public boolean isKnown() {
         return known;
+    }
+
+    /** Whether every revocation that has succeeded is here, since each goes to every group. Ask on the loop. */
+    public boolean isCurrent() {
+        long nowNs = platform.nanoTime();
+        return known
+                && lists.stream().anyMatch(list -> list.known && nowNs - list.knownNs < Identity.REVOCATION_DELAY_NS);
     }
 
     /** Traders' keys are not kept: order management checks those itself, at each logon. */
@@ -87,6 +105,7 @@ public final class RevokedKeys implements Caller.Answer {
         if (page.more()) {
             ask();
         } else {
+            knownNs = askedNs;
             known = true;
         }
     }
@@ -95,6 +114,7 @@ public final class RevokedKeys implements Caller.Answer {
     public void onRejected(String cause) {}
 
     private void ask() {
+        askedNs = platform.nanoTime();
         caller.call(true, OmsCall.CODEC.encode(new OmsCall.GetRevocations(skip())), this);
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
@@ -47,14 +46,6 @@ final class ChangeRows implements Rows {
                 + ") VALUES (?, ?, ?" + ", ?".repeat(FIELDS.size()) + ")");
         select = connection.prepareStatement("SELECT id, message, " + fields
                 + " FROM changes WHERE oms_group = ? AND id > ? AND id <= ? ORDER BY id");
-    }
-
-    /** The keys that any group has ever revoked. */
-    static List<Identity> revoked(Connection connection) throws SQLException {
-        return Sql.list(
-                connection,
-                "SELECT message FROM changes WHERE kind = 'revocation'",
-                row -> ((Change.Revoked) decode(row.getBytes(1)).event()).key());
     }
 
     @Override

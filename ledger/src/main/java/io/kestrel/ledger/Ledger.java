@@ -65,7 +65,7 @@ public final class Ledger {
     /**
      * The keys that order management has revoked.
      *
-     * @param known whether it has been heard from since this process started
+     * @param known whether it has been heard from so lately that no revocation can have succeeded unseen
      */
     public record Revocations(Predicate<Identity> contains, BooleanSupplier known) {}
 

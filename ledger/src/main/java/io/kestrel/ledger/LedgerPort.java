@@ -11,13 +11,14 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a ledger's links. Any key but a trader's may ask for the status, and only one that may read for the record. */
 final class LedgerPort implements Link.Listener {
@@ -28,6 +29,17 @@ final class LedgerPort implements Link.Listener {
     private static final int MAX_WAITING = 64;
     private static final int MAX_WAITING_A_KEY = 16;
 
+    /** Less than a reader waits, so that it learns the cause. */
+    private static final long VETTING_NS = 2_000_000_000;
+
+    private static final String UNKNOWN = "order management does not answer, so this ledger cannot tell whether the key"
+            + " has been revoked. Meanwhile it serves only commands that have the cluster's secret and no --key-file";
+
+    /** A call that waits for order management to say which keys are revoked. */
+    private record Unvetted(Link link, long call, LedgerCall query, long endNs) {}
+
+    private final Deque<Unvetted> unvetted = new ArrayDeque<>();
+    private final Platform platform;
     private final Ledger ledger;
     private final Ledger.Revocations revocations;
     private final Desk audits;
@@ -37,11 +49,13 @@ final class LedgerPort implements Link.Listener {
     private final Desk copies;
 
     LedgerPort(Platform platform, Ledger ledger, Ledger.Revocations revocations) {
+        this.platform = platform;
         this.ledger = ledger;
         this.revocations = revocations;
         audits = new Desk(platform, "audits");
         reads = new Desk(platform, "record_reads");
         copies = new Desk(platform, "record_copies");
+        platform.add(this::vet);
     }
 
     void measure(Readings out) {
@@ -85,8 +99,35 @@ final class LedgerPort implements Link.Listener {
             return;
         }
         LedgerCall query = LedgerCall.CODEC.decode(call.body());
+        Identity caller = link.identity();
+        if (caller.scope() == Scope.NODE
+                || caller.equals(Identity.RECOVERY)
+                || revocations.known().getAsBoolean()) {
+            serve(link, call.call(), query);
+        } else if (unvetted.size() < MAX_WAITING) {
+            unvetted.add(new Unvetted(link, call.call(), query, platform.nanoTime() + VETTING_NS));
+        } else {
+            send(link, new NodeMessage.Rejected(call.call(), UNKNOWN));
+        }
+    }
+
+    private boolean vet(long nowNs) {
+        while (!unvetted.isEmpty() && (revocations.known().getAsBoolean() || nowNs - unvetted.getFirst().endNs >= 0)) {
+            Unvetted next = unvetted.remove();
+            if (revocations.contains().test(next.link.identity())) {
+                send(next.link, NodeMessage.Rejected.REVOKED);
+            } else if (revocations.known().getAsBoolean()) {
+                serve(next.link, next.call, next.query);
+            } else {
+                send(next.link, new NodeMessage.Rejected(next.call, UNKNOWN));
+            }
+        }
+        return false;
+    }
+
+    private void serve(Link link, long call, LedgerCall query) {
         if (query instanceof LedgerCall.GetAudit audit) {
-            audits.take(link, call.call(), audit.stream(), tables -> {
+            audits.take(link, call, audit.stream(), tables -> {
                 // An open connection would answer from its cache, whatever has become of the file.
                 tables.close();
                 Audit found =
@@ -94,7 +135,7 @@ final class LedgerPort implements Link.Listener {
                 return new Answer(Audit.CODEC.encode(found), !found.fault().isEmpty());
             });
         } else if (query instanceof LedgerCall.Read read) {
-            (link.identity().scope() == Scope.NODE ? copies : reads).take(link, call.call(), read.stream(), tables -> {
+            (link.identity().scope() == Scope.NODE ? copies : reads).take(link, call, read.stream(), tables -> {
                 long afterId = Math.max(0, read.afterId());
                 Piece piece = tables.in(read.stream(), posted -> posted.read(afterId));
                 return new Answer(
@@ -102,7 +143,7 @@ final class LedgerPort implements Link.Listener {
                         piece instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.DAMAGED);
             });
         } else {
-            send(link, new NodeMessage.Reply(call.call(), Holdings.CODEC.encode(ledger.holdings())));
+            send(link, new NodeMessage.Reply(call, Holdings.CODEC.encode(ledger.holdings())));
         }
     }
 
@@ -129,7 +170,6 @@ final class LedgerPort implements Link.Listener {
         final List<Identity> waiting = new ArrayList<>();
         private final Worker worker;
         private final Tables tables = ledger.tables();
-        private @Nullable List<Identity> revokedInRecord;
 
         Desk(Platform platform, String name) {
             this.name = name;
@@ -145,10 +185,8 @@ final class LedgerPort implements Link.Listener {
             } else if (waiting.size() == MAX_WAITING || Collections.frequency(waiting, caller) == MAX_WAITING_A_KEY) {
                 send(link, new NodeMessage.Rejected(call, "too many calls are already waiting"));
             } else {
-                boolean vetted =
-                        caller.scope() == Scope.NODE || revocations.known().getAsBoolean();
                 waiting.add(caller);
-                worker.call(() -> run(call, stream, job, vetted ? null : caller), outcome -> {
+                worker.call(() -> run(call, job), outcome -> {
                     waiting.remove(caller);
                     if (outcome.metDamage) {
                         ledger.onDamage(stream);
@@ -158,17 +196,8 @@ final class LedgerPort implements Link.Listener {
             }
         }
 
-        /** While order management is away, as it is during a restore, the record itself says what is revoked. */
-        private Outcome run(long call, String stream, Job job, @Nullable Identity unvetted) {
+        private Outcome run(long call, Job job) {
             try {
-                if (unvetted != null) {
-                    if (revokedInRecord == null) {
-                        revokedInRecord = tables.in(stream, PostedStream::revokedKeys);
-                    }
-                    if (revokedInRecord.contains(unvetted)) {
-                        return new Outcome(NodeMessage.Rejected.REVOKED, false);
-                    }
-                }
                 Answer answer = job.run(tables);
                 return new Outcome(new NodeMessage.Reply(call, answer.body), answer.metDamage);
             } catch (SQLException | MalformedException | KestrelException e) {

@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
@@ -91,10 +90,6 @@ final class PostedStream {
 
     long rowsThrough(long lastId) throws SQLException {
         return number("SELECT COUNT(*) FROM " + table + " WHERE oms_group = ? AND id <= " + lastId);
-    }
-
-    List<Identity> revokedKeys() throws SQLException {
-        return ChangeRows.revoked(connection);
     }
 
     /**

@@ -29,6 +29,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -69,10 +70,13 @@ class SqliteTest extends MendingContract {
         try (EventLoop loop = EventLoop.server("ledger-a", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
                 var operator = new Connections(keys.issue(new Identity(Scope.READ, "reader", 1)), Tls.NONE);
                 var publisher = new Connections(keys.issue(new Identity(Scope.PUBLISH, "sender", 1)), Tls.NONE);
+                var recovery = new Connections(keys.issue(Identity.RECOVERY), Tls.NONE);
                 var former = new Connections(keys.issue(revoked), Tls.NONE);
                 var trader = new Connections(keys.issue(new Identity(Scope.TRADE, "1", 1)), Tls.NONE)) {
-            var unheard = new Ledger.Revocations(key -> false, () -> false);
-            loop.call(() -> new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0), operator::node, unheard));
+            var heard = new AtomicBoolean(true);
+            var revocations = new Ledger.Revocations(key -> heard.get() && key.equals(revoked), heard::get);
+            loop.call(() ->
+                    new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0), operator::node, revocations));
             NodeClient node = operator.node(ledger.member());
             while (!node.status(timeout).inputs().stream()
                     .allMatch(input ->
@@ -94,6 +98,15 @@ class SqliteTest extends MendingContract {
                     .hasMessageContaining("revoked");
             assertThatThrownBy(() -> trader.node(ledger.member()).status(timeout))
                     .isInstanceOf(KestrelException.class);
+
+            heard.set(false);
+
+            assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
+                    .hasMessageContaining("cannot tell whether the key has been revoked");
+            assertThat(new LedgerClient(recovery.node(ledger.member()))
+                            .audit("trades-2", timeout)
+                            .fault())
+                    .isEmpty();
         }
     }
 

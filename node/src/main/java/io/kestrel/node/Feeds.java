@@ -149,7 +149,7 @@ final class Feeds {
     }
 
     /** Returns whether more could be sent at once. */
-    boolean poll(long nowNs) {
+    boolean poll(long nowNs, Revocations revocations) {
         if (rewinds != buffers.rewinds()) {
             rewinds = buffers.rewinds();
             readers.forEach(Session::close);
@@ -160,7 +160,8 @@ final class Feeds {
         // By index, since an iterator would be garbage at every turn.
         for (int i = 0; i < readers.size(); i++) {
             Session session = readers.get(i);
-            for (int j = 0; j < session.feeds.size(); j++) {
+            boolean served = session.scope() == Scope.NODE || revocations.areKnownFor(session.link.identity());
+            for (int j = 0; served && j < session.feeds.size(); j++) {
                 Feed feed = session.feeds.get(j);
                 more |= session.scope() == Scope.NODE ? feed.poll() : pollInShare(session, feed, nowNs);
             }

@@ -129,7 +129,7 @@ public final class Node {
                 replica::replayInto);
         consumerCopy = consumerCopyOf(false, false);
         newBus = new NewBus(platform, config, key, replica, host, proposer, List.of(), null, consumerCopy);
-        revocations = new Revocations(new Lag(replica), host, platform.nanoTime());
+        revocations = new Revocations(platform, new Lag(replica), host);
         port = new Port(platform, replica.inbox(), host, revocations, new Dispatch());
         lead = new Lead(replica, port.sessions(), this::onLeadChanged);
         metrics = new NodeMetrics(replica, host, buffers, proposer, routes, pressures);
@@ -159,7 +159,7 @@ public final class Node {
     /** For a cluster that an operator sets up and repairs, which is every one but a warm-up's or a simulated one. */
     public Node awaitingSetup() throws IOException {
         if (Streams.kind(config.node(replica.name()).group()).equals("bus")) {
-            doubt = new DiskDoubt(platform, disk, replica);
+            doubt = new DiskDoubt(platform, disk, new Lag(replica));
             guardBus(doubt);
             routes.trimOnlyWhen(() -> consumerCopy.isRecalled());
         }
@@ -316,7 +316,7 @@ public final class Node {
         // Applying can confirm a new leader's state, or dispute it.
         lead.notice();
         more |= routes.poll(nowNs);
-        more |= feeds.poll(nowNs);
+        more |= feeds.poll(nowNs, revocations);
         detour.poll(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
         if (lead.isHeld()) {

@@ -19,6 +19,8 @@ import org.agrona.DirectBuffer;
 /** Keeps a session for each caller, checks its key, and passes its messages on in that key's own time. */
 final class Port implements Link.Listener {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
+    private static final String UNKNOWN = "this node hears no leader, so it cannot tell whether the key has been"
+            + " revoked. Only restore, force-admission and sync work here, with the cluster's secret and no --key-file";
 
     interface Listener {
         void onMessage(Session session, NodeMessage message);
@@ -75,7 +77,7 @@ final class Port implements Link.Listener {
             session.require(session.scope() == Scope.NODE, "take part in replication");
             peers.onFrame(link, frame);
         } else if (session.scope() == Scope.NODE) {
-            handle(session, frame);
+            handle(session, frame, 0);
         } else {
             // Decoding a long list would stop the loop for longer than an election timeout.
             session.require(
@@ -83,21 +85,29 @@ final class Port implements Link.Listener {
                             || session.scope() == Scope.ADMIN
                             || Codec.isOfKind(frame, NodeMessage.Append.class),
                     "send more than " + MAX_REQUEST_BYTES + " bytes, except in a block");
-            session.heardNs = platform.nanoTime();
-            session.defer(frame, kept -> handle(session, kept));
+            long nowNs = platform.nanoTime();
+            session.heardNs = nowNs;
+            session.defer(frame, kept -> handle(session, kept, nowNs));
         }
     }
 
-    private void handle(Session session, DirectBuffer frame) {
+    private void handle(Session session, DirectBuffer frame, long arrivedNs) {
         if (revocations.contains(session.link.identity())) {
             session.closeAsRevoked();
             return;
         }
         NodeMessage message = NodeMessage.CODEC.decode(frame);
-        if (session.scope() != Scope.NODE && revocations.holdsUp(message)) {
-            session.holdBack(frame, kept -> handle(session, kept));
-        } else {
+        if (session.scope() == Scope.NODE || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
+        } else if (!revocations.isAlone()) {
+            session.holdBack(frame, kept -> handle(session, kept, arrivedNs));
+        } else if (message instanceof NodeMessage.Control control) {
+            session.send(new NodeMessage.Rejected(control.call(), UNKNOWN));
+        } else if (message instanceof NodeMessage.Subscribe range && range.lastId() != Long.MAX_VALUE) {
+            session.send(new NodeMessage.Rejected(range.subscription(), UNKNOWN));
+        } else {
+            // A reader that follows the stream looks for another member.
+            session.close();
         }
     }
 

@@ -1,48 +1,47 @@
 package io.kestrel.node;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.Lag;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import java.util.HashSet;
-import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a replica refuses, and whether it can know of them all. Its applied state alone may be old. */
 final class Revocations {
-    /** Without a leader for so long, a node may have missed a revocation, and has no way to learn of it. */
-    private static final long ALONE_NS = 2_000_000_000;
+    private static final long LOOK_NS = 20_000_000;
+    /** With no word from a leader for so long, requests are refused instead of waiting. */
+    private static final long ALONE_NS = 5_000_000_000L;
 
-    private static final long LOOK_NS = 100_000_000;
-    private static final long NO_TARGET = -1;
-
-    private enum Knowledge {
-        /** It is catching up with a leader, or may be about to. */
-        AWAITED,
-        /** No leader is to be had, so its own log is all that there is. */
-        OWN_LOG,
-        CURRENT
-    }
-
+    private final Platform platform;
     private final Lag lag;
     private final Host host;
-    private volatile Knowledge knowledge = Knowledge.AWAITED;
-    private volatile Set<Identity> applied = Set.of();
 
+    private volatile Set<Identity> applied = Set.of();
     /** Those in the log's unapplied end, when that was last read. */
     private volatile Set<Identity> logged = Set.of();
 
-    private long targetIndex = NO_TARGET;
+    private volatile boolean awaited = true;
+    private boolean alone;
+    /** Every revocation from before this time is applied. */
+    private long knownNs;
+
+    private Lag.@Nullable Horizon target;
     private long heardNs;
     private long lookedNs;
 
-    Revocations(Lag lag, Host host, long nowNs) {
+    Revocations(Platform platform, Lag lag, Host host) {
+        this.platform = platform;
         this.lag = lag;
         this.host = host;
-        heardNs = nowNs;
-        lookedNs = nowNs;
+        heardNs = platform.nanoTime();
+        lookedNs = heardNs;
+        knownNs = heardNs - Identity.REVOCATION_DELAY_NS;
         applied = host.revoked();
         logged = readLog();
     }
@@ -61,65 +60,78 @@ final class Revocations {
 
     /** Whether this node is still finding out. Any thread may ask. */
     boolean areAwaited() {
-        return knowledge == Knowledge.AWAITED;
+        return awaited;
     }
 
-    /** Whether an outside key's message has to wait. Those that tell or change nothing of the venue never do. */
-    boolean holdsUp(NodeMessage message) {
-        if (knowledge == Knowledge.CURRENT
-                || message instanceof NodeMessage.GetRules
-                || message instanceof NodeMessage.GetMemory) {
+    /** Whether it has given up finding out, until it hears a leader again. */
+    boolean isAlone() {
+        return alone;
+    }
+
+    /** Whether this node would know if the key's revocation had succeeded by now. */
+    boolean areKnownFor(Identity key) {
+        return areKnownFor(key, platform.nanoTime());
+    }
+
+    private boolean areKnownFor(Identity key, long timeNs) {
+        return key.scope() == Scope.NODE || key.equals(Identity.RECOVERY) || isCurrent(timeNs);
+    }
+
+    /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */
+    boolean holdsUp(Identity key, NodeMessage message, long arrivedNs) {
+        if (message instanceof NodeMessage.GetRules || message instanceof NodeMessage.GetMemory) {
             return false;
         }
-        if (knowledge == Knowledge.OWN_LOG) {
-            // A group that has lost its majority must be read and forced, but is not backed up.
-            return message instanceof NodeMessage.ReadSnapshot;
-        }
-        // A recovering node refuses subscriptions anyway, and only a leader takes calls and blocks.
-        return message instanceof NodeMessage.Control
-                || (message instanceof NodeMessage.Subscribe && !lag.replica().isRecovering());
+        // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
+        return (message instanceof NodeMessage.Control
+                        || (message instanceof NodeMessage.Subscribe
+                                && !lag.replica().isRecovering()))
+                && !areKnownFor(key, arrivedNs);
     }
 
-    /** Returns whether either answer may have changed. */
+    /** Returns whether any answer may have changed. */
     boolean poll(long nowNs) {
-        Knowledge before = knowledge;
-        boolean grown = applied.size() != host.revoked().size();
-        if (grown) {
+        boolean changed = false;
+        if (nowNs - lookedNs >= (awaited ? 0 : LOOK_NS)) {
+            changed = look(nowNs);
+        }
+        if (applied.size() != host.revoked().size()) {
             applied = host.revoked();
+            changed = true;
         }
-        if (nowNs - lookedNs >= (knowledge == Knowledge.CURRENT ? LOOK_NS : 0)) {
-            look(nowNs);
-        }
-        return grown || knowledge != before;
+        awaited = !alone && !isCurrent(nowNs);
+        return changed;
     }
 
-    private void look(long nowNs) {
-        if (nowNs - lookedNs > ALONE_NS && knowledge == Knowledge.CURRENT) {
-            // The process was frozen.
-            knowledge = Knowledge.AWAITED;
-            heardNs = nowNs;
-        }
+    private boolean isCurrent(long timeNs) {
+        return timeNs - knownNs < Identity.REVOCATION_DELAY_NS;
+    }
+
+    private boolean look(long nowNs) {
+        // After a freeze it has yet to try.
+        heardNs = nowNs - lookedNs > Identity.REVOCATION_DELAY_NS ? nowNs : heardNs;
         lookedNs = nowNs;
-        OptionalLong committed = lag.leadersCommitIndex();
-        if (committed.isPresent()) {
-            heardNs = nowNs;
-            catchUp(committed.getAsLong());
-        } else if (knowledge != Knowledge.OWN_LOG && nowNs - heardNs > ALONE_NS) {
-            targetIndex = NO_TARGET;
+        Lag.Horizon latest = lag.horizon();
+        if (latest != null && latest.asOfNs() - heardNs > 0) {
+            heardNs = latest.asOfNs();
+        }
+        boolean wasAlone = alone;
+        alone = nowNs - heardNs > ALONE_NS;
+        if (alone && !wasAlone) {
             logged = readLog();
-            knowledge = Knowledge.OWN_LOG;
         }
-    }
-
-    private void catchUp(long committedIndex) {
-        if (knowledge != Knowledge.CURRENT) {
-            targetIndex = targetIndex == NO_TARGET ? committedIndex : targetIndex;
-            knowledge = lag.hasApplied(targetIndex) ? Knowledge.CURRENT : Knowledge.AWAITED;
+        Lag.Horizon next = target == null || (latest != null && lag.hasApplied(latest.index())) ? latest : target;
+        target = next;
+        if (next == null || !lag.hasApplied(next.index())) {
+            return alone != wasAlone;
         }
-        if (knowledge == Knowledge.CURRENT) {
-            targetIndex = NO_TARGET;
+        target = null;
+        boolean held = !isCurrent(nowNs);
+        knownNs = next.asOfNs() - knownNs > 0 ? next.asOfNs() : knownNs;
+        if (isCurrent(nowNs)) {
             logged = Set.of();
         }
+        return held || alone != wasAlone;
     }
 
     private Set<Identity> readLog() {

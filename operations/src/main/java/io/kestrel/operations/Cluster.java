@@ -35,6 +35,7 @@ public final class Cluster implements AutoCloseable {
     private final @Nullable Key givenKey;
     private @Nullable Keys keys;
     private @Nullable Connections connections;
+    private @Nullable Connections unrevocable;
     private @Nullable Bus bus;
 
     private Cluster(Path file, @Nullable Key givenKey) throws IOException {
@@ -166,8 +167,18 @@ public final class Cluster implements AutoCloseable {
                         < lastId;
     }
 
+    /** With the cluster's secret, a ledger is read even while order management cannot say which keys are revoked. */
     public NodeClient node(String name) {
-        return connections().node(config.node(name).member());
+        NodeConfig node = config.node(name);
+        return (givenKey == null && node.group().equals(NodeConfig.LEDGER) ? unrevocable() : connections())
+                .node(node.member());
+    }
+
+    private synchronized Connections unrevocable() {
+        if (unrevocable == null) {
+            unrevocable = new Connections(key(Identity.RECOVERY), secrets.clientTls());
+        }
+        return unrevocable;
     }
 
     /** The same, but only for a member of a replicated group. */
@@ -233,6 +244,9 @@ public final class Cluster implements AutoCloseable {
         }
         if (connections != null) {
             connections.close();
+        }
+        if (unrevocable != null) {
+            unrevocable.close();
         }
     }
 }

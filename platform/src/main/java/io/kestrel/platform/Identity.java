@@ -13,6 +13,12 @@ public record Identity(Scope scope, String subject, int serial) {
     /** What a recovery command makes from the cluster's secret. No command prints this key, so it needs no revoking. */
     public static final Identity RECOVERY = new Identity(Scope.ADMIN, "kestrel-recovery", 1);
 
+    /**
+     * A process serves an outside key only if it has every revocation that is older than this, and {@code revoke} waits as long
+     * before it succeeds.
+     */
+    public static final long REVOCATION_DELAY_NS = 2_000_000_000;
+
     /** Whether replicas must be told of its revocation. They take no trader's key, and none with an impossible subject. */
     public boolean reachesReplicas() {
         return scope != Scope.TRADE && isSubject(subject);

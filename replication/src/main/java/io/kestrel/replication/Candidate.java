@@ -29,6 +29,7 @@ final class Candidate implements Role {
 
     private @Nullable Member rival;
     private boolean pre = true;
+    private boolean byAll;
     private boolean asked;
     private long nextAskNs;
     private long deadlineNs;
@@ -51,6 +52,8 @@ final class Candidate implements Role {
     @Override
     public void poll(long nowNs) {
         if (pre && isEnough(preVotes)) {
+            byAll = !isMajority(preVotes);
+            roles.noteElection(byAll);
             stand();
         }
         if (!pre && isEnough(votes)) {
@@ -65,7 +68,12 @@ final class Candidate implements Role {
             asked = true;
             nextAskNs = nowNs + settings.heartbeatNs() / 2;
             PeerMessage ask = new PeerMessage.AskVote(
-                    history.term() + (pre ? 1 : 0), pre, campaign, history.log.lastIndex(), history.log.lastTerm());
+                    history.term() + (pre ? 1 : 0),
+                    pre,
+                    campaign,
+                    history.log.lastIndex(),
+                    history.log.lastTerm(),
+                    byAll);
             for (Member member : history.membership.current()) {
                 if (!(pre ? preVotes : votes).containsKey(member.name())) {
                     peers.ask(member.name(), ask);

@@ -30,7 +30,7 @@ final class Follower implements Role {
     /** How much of the log is known to equal this term's leader's. */
     private long verifiedIndex;
 
-    private long leadersCommitIndex;
+    private Lag.@Nullable Horizon horizon;
     private long round;
     private long ackedIndex;
     private boolean ackDue;
@@ -61,8 +61,8 @@ final class Follower implements Role {
         return leader;
     }
 
-    long leadersCommitIndex() {
-        return leadersCommitIndex;
+    Lag.@Nullable Horizon horizon() {
+        return horizon;
     }
 
     /** A little less than the timeout, so that the first to time out finds the others ready. */
@@ -97,7 +97,12 @@ final class Follower implements Role {
             peers.reply(
                     link,
                     new PeerMessage.Ack(
-                            store.term(), round, syncedIndex, installer.restoredIndex(), history.standing()));
+                            store.term(),
+                            round,
+                            syncedIndex,
+                            installer.restoredIndex(),
+                            history.standing(),
+                            ackDue ? nowNs : 0));
             if (ackDue) {
                 reply(candidacy.fitness());
             }
@@ -154,7 +159,6 @@ final class Follower implements Role {
 
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {
         hear(from, via, offer.round());
-        leadersCommitIndex = Math.max(leadersCommitIndex, offer.index());
         ackDue = true;
         if (installer.isReplacing()) {
             return;
@@ -169,8 +173,10 @@ final class Follower implements Role {
 
     void onAppend(String from, Link via, PeerMessage.Append append) {
         hear(from, via, append.round());
-        leadersCommitIndex = Math.max(leadersCommitIndex, append.commitIndex());
-        ackDue |= append.entries().capacity() == 0;
+        if (append.entries().capacity() == 0) {
+            ackDue = true;
+            onHeartbeat(append);
+        }
         if (installer.isReplacing()) {
             return;
         }
@@ -194,6 +200,14 @@ final class Follower implements Role {
                 ackDue = true;
                 platform.log("readmitted by " + from + " at entry " + append.admitIndex());
             });
+        }
+    }
+
+    /** A leader of an earlier release proves no time, so its heartbeat is taken to be fresh. */
+    private void onHeartbeat(PeerMessage.Append heartbeat) {
+        long asOfNs = heartbeat.asOfNs() == 0 ? heardNs : heartbeat.asOfNs();
+        if (asOfNs != PeerMessage.Append.UNPROVED && asOfNs - heardNs <= 0) {
+            horizon = new Lag.Horizon(heartbeat.commitIndex(), asOfNs);
         }
     }
 

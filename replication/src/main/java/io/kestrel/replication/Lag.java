@@ -1,21 +1,24 @@
 package io.kestrel.replication;
 
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica has yet to apply, as far as it can tell. */
 public record Lag(Replica replica) {
-    /** What the leader has last said is committed. Empty if this node hears none, or one that has yet to commit anything. */
-    public OptionalLong leadersCommitIndex() {
-        Log log = replica.history.log;
-        long index = replica.roles.current() instanceof Follower follower
-                ? follower.leadersCommitIndex()
-                : replica.history.commitIndex();
-        return replica.hasLeader()
-                        && (index > log.lastIndex() || log.has(Math.max(index, log.baseIndex()), replica.term()))
-                ? OptionalLong.of(index)
-                : OptionalLong.empty();
+    /** All that the group had committed at a time, by this node's clock, is at or before the index. */
+    public record Horizon(long index, long asOfNs) {}
+
+    /** The latest that this node's leader has proved. Null if it has none, or that leader has yet to commit anything. */
+    public @Nullable Horizon horizon() {
+        return replica.roles.current() instanceof Follower follower
+                ? follower.horizon()
+                : replica.roles.current() instanceof Leader leader ? leader.horizon() : null;
+    }
+
+    /** How often this process has voted with no majority that could prove its disks, so that the group may have lost its tail. */
+    public long electionsByAll() {
+        return replica.roles.electionsByAll();
     }
 
     /** A new leader may not know all that is committed, so this also needs an entry of its own term. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Leader implements Role {
     static final long INVITATION_NS = 10_000_000_000L;
 
+    /** Well within the time for which a follower may rely on one. */
+    private static final long SLOWEST_HEARTBEAT_NS = 250_000_000;
+
     private record Confirmation(long round, long index, Runnable action) {}
 
     private record Invitation(Member joiner, Progress progress, long endNs) {}
@@ -46,6 +49,12 @@ final class Leader implements Role {
 
     private @Nullable Invitation invitation;
     private long round = 1;
+    /** The round that is to prove that this node still led at {@code provingNs}, or 0. */
+    private long provingRound;
+
+    private long provingNs;
+    private boolean proved;
+    private long provedNs;
     private long nextHeartbeatNs;
     private long checkIndex;
     private long commandIndex;
@@ -163,16 +172,25 @@ final class Leader implements Role {
             appendCheck();
         }
         boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;
-        if (roundWanted) {
+        boolean beats = roundWanted || nowNs - nextHeartbeatNs >= 0;
+        if (provingRound != 0 && isAnswered(provingRound)) {
+            provingRound = 0;
+            proved = true;
+            provedNs = provingNs;
+        }
+        if (beats && provingRound == 0) {
+            provingRound = ++round;
+            provingNs = nowNs;
+        } else if (roundWanted) {
             round++;
         }
         forward(nowNs);
-        if (roundWanted || nowNs - nextHeartbeatNs >= 0) {
-            nextHeartbeatNs = nowNs + settings.heartbeatNs();
-            followers.forEach(follower -> follower.sendHeartbeat(round));
+        if (beats) {
+            nextHeartbeatNs = nowNs + Math.min(settings.heartbeatNs(), SLOWEST_HEARTBEAT_NS);
+            followers.forEach(follower -> follower.sendHeartbeat(round, horizon()));
             invitation = invitation != null && nowNs - invitation.endNs < 0 ? invitation : null;
             if (invitation != null) {
-                invitation.progress.sendHeartbeat(round);
+                invitation.progress.sendHeartbeat(round, horizon());
             }
         }
         if (!endorsed && !agreement.isDisputed() && nowNs - caughtUpNs > 3 * settings.electionTimeoutNs()) {
@@ -210,12 +228,20 @@ final class Leader implements Role {
     void runConfirmed() {
         while (!confirmations.isEmpty()) {
             Confirmation next = confirmations.getFirst();
-            if (applier.finishedIndex() < next.index
-                    || !hasMajority(follower -> follower.standing.admitted() && follower.round >= next.round)) {
+            if (applier.finishedIndex() < next.index || !isAnswered(next.round)) {
                 return;
             }
             confirmations.removeFirst().action.run();
         }
+    }
+
+    private boolean isAnswered(long asked) {
+        return hasMajority(follower -> follower.standing.admitted() && follower.round >= asked);
+    }
+
+    /** No later leader had been elected when a round began that a majority has answered. */
+    Lag.@Nullable Horizon horizon() {
+        return proved && history.commitIndex() >= firstIndex ? new Lag.Horizon(history.commitIndex(), provedNs) : null;
     }
 
     void onAck(String from, PeerMessage.Ack ack) {
@@ -257,7 +283,7 @@ final class Leader implements Role {
         Progress follower = find(name);
         if (follower != null) {
             follower.onConnected();
-            follower.sendHeartbeat(round);
+            follower.sendHeartbeat(round, horizon());
         }
     }
 

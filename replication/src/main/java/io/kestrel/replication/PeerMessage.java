@@ -26,9 +26,19 @@ public sealed interface PeerMessage {
             @Since(2) long pair,
             @Since(4) long incarnation) implements PeerMessage {}
 
-    /** A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting. */
+    /**
+     * A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting.
+     *
+     * @param byAll the pre-vote found no majority of admitted members
+     */
     @Tag(2)
-    record AskVote(long term, boolean pre, long campaign, long lastIndex, long lastTerm) implements PeerMessage {}
+    record AskVote(
+            long term,
+            boolean pre,
+            long campaign,
+            long lastIndex,
+            long lastTerm,
+            @Since(4) boolean byAll) implements PeerMessage {}
 
     /**
      * The answer to {@link AskVote}.
@@ -50,6 +60,7 @@ public sealed interface PeerMessage {
      * @param round repeated in the reply, to prove that the leader still led when it sent this
      * @param attempt repeated in a refusal, so that the leader rewinds once for a whole pipeline
      * @param admit the incarnation that is admitted once it holds {@code admitIndex}, or 0
+     * @param asOfNs in a heartbeat: a time by the follower's clock at which nothing beyond {@code commitIndex} was committed
      */
     @Tag(4)
     record Append(
@@ -62,17 +73,27 @@ public sealed interface PeerMessage {
             long admit,
             long admitIndex,
             int salt,
-            DirectBuffer entries)
-            implements PeerMessage {}
+            DirectBuffer entries,
+            @Since(4) long asOfNs)
+            implements PeerMessage {
+        static final long UNPROVED = Long.MIN_VALUE;
+    }
 
     /**
      * The answer to entries once they are synced, and to a heartbeat at once.
      *
      * @param syncedIndex how much of this leader's log the follower has on disk
      * @param restoredIndex an index that the follower knows to be committed from a snapshot, or 0
+     * @param sentNs by the follower's clock, in the answer to a heartbeat; or 0
      */
     @Tag(5)
-    record Ack(long term, long round, long syncedIndex, long restoredIndex, Standing follower) implements PeerMessage {}
+    record Ack(
+            long term,
+            long round,
+            long syncedIndex,
+            long restoredIndex,
+            Standing follower,
+            @Since(4) long sentNs) implements PeerMessage {}
 
     /** The follower's log can match the leader's no later than this entry. */
     @Tag(6)

@@ -46,6 +46,10 @@ final class Progress {
     private long attempt;
     private long toldCommitIndex;
     private long spareTurnNs;
+    /** The time that it last gave by its own clock, or 0, and when that arrived. */
+    private long stampNs;
+
+    private long stampHeardNs;
 
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
@@ -91,6 +95,10 @@ final class Progress {
         }
         standing = ack.follower();
         heardNs = nowNs;
+        if (ack.sentNs() != 0) {
+            stampNs = ack.sentNs();
+            stampHeardNs = nowNs;
+        }
         round = Math.max(round, ack.round());
         syncedIndex = Math.max(syncedIndex, Math.min(ack.syncedIndex(), log.lastIndex()));
         sentIndex = Math.max(sentIndex, syncedIndex);
@@ -107,6 +115,8 @@ final class Progress {
 
     /** Whatever was on the old link may be lost, so the next heartbeat finds out where the follower is. */
     void onConnected() {
+        // It may have rebooted, and have another clock.
+        stampNs = 0;
         attempt++;
         sentIndex = log.lastIndex();
         windowStart = sentIndex;
@@ -124,7 +134,7 @@ final class Progress {
             return false;
         }
         Log.Slice slice = log.sliceAfter(sentIndex, log.lastIndex(), BATCH_BYTES);
-        send(leaderRound, slice.salt(), slice.entries());
+        send(leaderRound, slice.salt(), slice.entries(), 0);
         sentIndex = slice.lastIndex();
         takeTurn(nowNs);
         return sentIndex < log.lastIndex();
@@ -137,7 +147,7 @@ final class Progress {
         }
     }
 
-    void sendHeartbeat(long leaderRound) {
+    void sendHeartbeat(long leaderRound, Lag.@Nullable Horizon proved) {
         if (needsSnapshot()) {
             Snapshot snapshot = history.snapshots.valid();
             peers.ask(
@@ -145,7 +155,14 @@ final class Progress {
                     new PeerMessage.OfferSnapshot(
                             history.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term()));
         } else {
-            send(leaderRound, 0, NOTHING);
+            // Its stamp was made before it arrived, so this errs towards the past.
+            send(
+                    leaderRound,
+                    0,
+                    NOTHING,
+                    proved == null || stampNs == 0
+                            ? PeerMessage.Append.UNPROVED
+                            : stampNs - Math.max(0, stampHeardNs - proved.asOfNs()));
         }
     }
 
@@ -162,7 +179,7 @@ final class Progress {
         return sentIndex < log.baseIndex();
     }
 
-    private void send(long leaderRound, int salt, DirectBuffer entries) {
+    private void send(long leaderRound, int salt, DirectBuffer entries, long asOfNs) {
         long commitIndex = history.commitIndex();
         toldCommitIndex = commitIndex;
         // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
@@ -180,6 +197,7 @@ final class Progress {
                         admit ? standing.incarnation() : 0,
                         admitIndex,
                         salt,
-                        entries));
+                        entries,
+                        asOfNs));
     }
 }

@@ -21,6 +21,7 @@ final class Roles {
     private final Candidacy candidacy;
     private Role role;
     private int leaderlessTerms;
+    private long electionsByAll;
     private boolean forced;
     private long answersFromIndex;
     private String waitingFor = "a leader";
@@ -175,5 +176,14 @@ final class Roles {
         candidacy.preparedTerm = store.term();
         store.admit(settings.name());
         return "";
+    }
+
+    /** This node is about to vote. */
+    void noteElection(boolean byAll) {
+        electionsByAll += byAll ? 1 : 0;
+    }
+
+    long electionsByAll() {
+        return electionsByAll;
     }
 }

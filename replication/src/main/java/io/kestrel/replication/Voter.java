@@ -49,6 +49,7 @@ final class Voter {
             reply(link, ask, false, List.of());
         } else if (grantedCampaign != ask.campaign()) {
             grantedCampaign = ask.campaign();
+            roles.noteElection(ask.byAll());
             store.vote(ask.term(), from);
             if (roles.current() instanceof Follower follower) {
                 follower.campaignAt(platform.nanoTime() + roles.electionWaitNs());

@@ -64,7 +64,8 @@ class OutsideKeysTest {
 
         assertThat(ask(follower, LEAVER, node -> node.status(PATIENCE))).contains("revoked");
         assertThat(ask(follower, STAYER, node -> node.status(PATIENCE))).isEqualTo(SERVED);
-        assertThat(ask(follower, STAYER, OutsideKeysTest::rehearse)).isEqualTo(SERVED);
+        assertThat(ask(follower, STAYER, OutsideKeysTest::rehearse)).contains("cannot tell");
+        assertThat(ask(follower, Identity.RECOVERY, OutsideKeysTest::rehearse)).isEqualTo(SERVED);
     }
 
     @ParameterizedTest
@@ -100,16 +101,34 @@ class OutsideKeysTest {
         scenario.isolateFromPeers(follower);
         revoke();
         scenario.waitSeconds(3);
-        String answer = ask(follower, LEAVER, OutsideKeysTest::rehearse);
+        assertThat(ask(follower, LEAVER, OutsideKeysTest::rehearse)).contains("cannot tell");
 
-        KnownBug.expectFailure("T2", () -> assertThat(answer).isNotEqualTo(SERVED));
+        assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.ForceAdmission::new, PATIENCE)))
+                .contains("cannot tell");
+        assertThat(ask(follower, LEAVER, OutsideKeysTest::read)).contains("cannot tell");
     }
 
-    @Test
-    void whatARevokedKeyLeavesWithACutOffReplicaIsNotCarriedOut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatWakesToOldHeartbeatsIsNotMisledByThem(boolean led) {
+        Replica sleeper = led ? leader : follower;
+        sleeper.host().pause();
+        scenario.waitSeconds(1);
+        scenario.isolateFromPeers(sleeper);
+        Replica next = led ? scenario.awaitSuccessorOf(leader) : leader;
+        scenario.await(scenario.exchange.operator().control(next, call -> new NodeMessage.Revoke(call, LEAVER)));
+        scenario.world.runFor(Identity.REVOCATION_DELAY_NS);
+        sleeper.host().resume();
+
+        assertThat(ask(sleeper, LEAVER, OutsideKeysTest::read)).contains("cannot tell");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void whatARevokedKeyLeavesWithACutOffReplicaIsNotCarriedOut(int seconds) {
         scenario.isolateFromPeers(follower);
         revoke();
-        scenario.waitSeconds(3);
+        scenario.waitSeconds(seconds);
         ask(
                 follower,
                 LEAVER,
@@ -176,6 +195,10 @@ class OutsideKeysTest {
 
     private static CompletableFuture<?> readSnapshot(NodeConnection node) {
         return node.control(call -> new NodeMessage.ReadSnapshot(call, 0), PATIENCE);
+    }
+
+    private static CompletableFuture<?> read(NodeConnection node) {
+        return node.read("results-1", 0, 1, PATIENCE, block -> {});
     }
 
     private static CompletableFuture<?> rehearse(NodeConnection node) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Bare nodes, each with a copy of the cluster's file of its own. A host's name starts with the letter of its node. */
 final class Site {
+    private static final Identity OPERATOR = new Identity(Scope.ADMIN, "operator", 0);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     final World world = new World(1);
@@ -131,15 +132,16 @@ final class Site {
 
         /** As an operator gets it. */
         NodeStatus askStatus() {
-            return ask(connection -> connection.status(PATIENCE)).join();
+            return ask(OPERATOR, connection -> connection.status(PATIENCE)).join();
         }
 
         CompletableFuture<?> control(LongFunction<NodeMessage.Control> request) {
-            return ask(connection -> connection.control(request, PATIENCE));
+            Identity by = request.apply(0) instanceof NodeMessage.ForceAdmission ? Identity.RECOVERY : OPERATOR;
+            return ask(by, connection -> connection.control(request, PATIENCE));
         }
 
-        private <T> CompletableFuture<T> ask(Function<NodeConnection, CompletableFuture<T>> question) {
-            Key key = new Key(new Identity(Scope.ADMIN, "operator", 0), "");
+        private <T> CompletableFuture<T> ask(Identity by, Function<NodeConnection, CompletableFuture<T>> question) {
+            Key key = new Key(by, "");
             NodeConnection connection = new NodeConnection(requireNonNull(operator), member, key);
             connections.add(connection);
             CompletableFuture<T> answer = question.apply(connection);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.Caller;
 import io.kestrel.client.NodeConnection;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Does what the command line does: calls to groups, and control requests and range reads to single nodes. */
 public final class Operator {
     static final Key KEY = Keys.of(Scope.ADMIN, "operator");
+    private static final Key RECOVERY = new Key(Identity.RECOVERY, "");
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final long RETRY_NS = 200 * World.MILLIS;
@@ -69,12 +71,17 @@ public final class Operator {
     /** The future fails if the node refuses, dies or stays silent. */
     public CompletableFuture<DirectBuffer> control(Replica replica, LongFunction<NodeMessage.Control> request) {
         requireNonNull(platform).log("asks " + replica + " for " + request.apply(0));
-        return errand(replica, connection -> connection.control(request, PATIENCE));
+        NodeMessage.Control kind = request.apply(0);
+        boolean recovers = kind instanceof NodeMessage.ForceAdmission
+                || kind instanceof NodeMessage.Rehearse
+                || kind instanceof NodeMessage.GoOnFrom
+                || kind instanceof NodeMessage.KeepRevoked;
+        return errand(replica, recovers ? RECOVERY : KEY, connection -> connection.control(request, PATIENCE));
     }
 
     /** Reads a range from one node's buffer. The wiretap checks what arrives. */
     public CompletableFuture<Position> read(Replica replica, String stream, long afterId, long lastId) {
-        return errand(replica, connection -> connection.read(stream, afterId, lastId, PATIENCE, block -> {}));
+        return errand(replica, RECOVERY, connection -> connection.read(stream, afterId, lastId, PATIENCE, block -> {}));
     }
 
     public boolean isIdle() {
@@ -138,8 +145,9 @@ public final class Operator {
         });
     }
 
-    private <T> CompletableFuture<T> errand(Replica replica, Function<NodeConnection, CompletableFuture<T>> start) {
-        NodeConnection connection = new NodeConnection(requireNonNull(platform), replica.member(), KEY);
+    private <T> CompletableFuture<T> errand(
+            Replica replica, Key key, Function<NodeConnection, CompletableFuture<T>> start) {
+        NodeConnection connection = new NodeConnection(requireNonNull(platform), replica.member(), key);
         CompletableFuture<T> outcome = start.apply(connection);
         errands.add(new Errand(connection, outcome));
         return outcome;
