@@ -20,7 +20,7 @@ import org.agrona.DirectBuffer;
 final class Port implements Link.Listener {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
     private static final String UNKNOWN = "this node hears no leader, so it cannot tell whether the key has been"
-            + " revoked. Only restore, force-admission and sync work here, with the cluster's secret and no --key-file";
+            + " revoked. Only restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
 
     interface Listener {
         void onMessage(Session session, NodeMessage message);

@@ -169,8 +169,8 @@ public final class Membership {
             ClusterStatus status = cluster.status();
             for (Member member : wanted) {
                 for (String survivor : waitingForAnother(status, group, member)) {
-                    try {
-                        cluster.node(survivor).control(call -> new NodeMessage.Invite(call, member), INVITE);
+                    try (Cluster recovering = cluster.reopenForRecovery()) {
+                        recovering.node(survivor).control(call -> new NodeMessage.Invite(call, member), INVITE);
                     } catch (KestrelException e) {
                         if (waitingForAnother(cluster.status(), group, member).contains(survivor)) {
                             throw e;

@@ -136,7 +136,9 @@ final class Site {
         }
 
         CompletableFuture<?> control(LongFunction<NodeMessage.Control> request) {
-            Identity by = request.apply(0) instanceof NodeMessage.ForceAdmission ? Identity.RECOVERY : OPERATOR;
+            NodeMessage.Control kind = request.apply(0);
+            boolean recovers = kind instanceof NodeMessage.ForceAdmission || (kind instanceof NodeMessage.Invite && !leads());
+            Identity by = recovers ? Identity.RECOVERY : OPERATOR;
             return ask(by, connection -> connection.control(request, PATIENCE));
         }
 
