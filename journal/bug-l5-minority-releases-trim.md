@@ -9,3 +9,6 @@ Found by a model that tested the ledgers of 0.3.0.
 **Fix.** It takes the majority of the ledgers that post the stream. So a cluster of one replica and several ledgers now needs a majority too.
 
 **Test.** `LedgersTest.theTrimWaitsForAMajorityOfTheLedgersAndTwoAtLeast`.
+
+**A side effect.** A model that tested this had four ledgers on two databases, which can never make a majority. The note said to run `add-ledger`, which answered that none was needed.
+It now adds as many as a majority takes (`operations` `LedgersTest.fiveLedgersOnTwoDatabases...`). Counting databases by their URLs instead would take five hosts' `localhost` for one.

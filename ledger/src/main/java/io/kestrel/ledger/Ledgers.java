@@ -53,7 +53,7 @@ public final class Ledgers {
         return consumer.equals(SHARED_CURSOR) || consumer.matches(NUMBERED) || consumer.startsWith(NAMED);
     }
 
-    /** How many ledgers a cluster should add to have a database for each replica. None while it has two, or none. */
+    /** How many ledgers a cluster should add to have a database for each replica if it has only one, and enough for a majority. */
     public static int lacking(ClusterConfig config) {
         long databases = all(config).stream()
                 .map(ledger -> ledger.jdbcUrl().startsWith(PostgresDatabase.PREFIX)
@@ -61,7 +61,11 @@ public final class Ledgers {
                         : ledger.name())
                 .distinct()
                 .count();
-        return databases == 1 ? config.members("oms-1").size() - 1 : 0;
+        int count = databases == 1 ? config.members("oms-1").size() - 1 : 0;
+        while (databases > 0 && databases + count <= (all(config).size() + count) / 2) {
+            count++;
+        }
+        return count;
     }
 
     /** A majority of the stream's ledgers, and two at least, unless its own group has only one copy of its log. */

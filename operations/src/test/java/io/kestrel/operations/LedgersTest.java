@@ -40,6 +40,17 @@ class LedgersTest {
     }
 
     @Test
+    void fiveLedgersOnTwoDatabasesLackEnoughToMakeAMajority() {
+        String file = ClusterFile.write(new Layout().replicas(5).toConfig(HOME), HOME);
+        for (int ledger = 1; ledger <= 5; ledger++) {
+            String name = "name = \"ledger-" + ledger + "\"";
+            file = file.replace(name, name + "\njdbc_url = 'jdbc:postgresql://db" + ledger % 2 + "/x'");
+        }
+
+        assertThat(Ledgers.lacking(ClusterFile.parse(file, FILE))).isEqualTo(2);
+    }
+
+    @Test
     void everyLedgersCursorIsReserved() {
         assertThat(Stream.of("ledger-2", "ledger", "books").map(Ledgers::cursorOf))
                 .allMatch(BusCall::isReserved)
