@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Maintenance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +27,8 @@ class LostGroupTest {
     Path dir;
 
     @Test
-    void aKeyIsRevokedWhereItCanBeAndTheLostGroupIsNamed() throws IOException {
+    void aKeyIsRevokedWhereItCanBeAndTheLostGroupIsNamed()
+            throws IOException, ExecutionException, InterruptedException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --oms-groups 2");
                 Cluster cluster = local.open();
                 TestTrader trader = new TestTrader(
@@ -40,11 +44,23 @@ class LostGroupTest {
             assertThatThrownBy(() -> groups.get(1).transfer(deposit("new"), lost))
                     .hasMessageContaining("did not clear the key");
 
+            Path former = local.keyFile("read former");
+            var onReplicas = new FutureTask<>(() -> new Maintenance(cluster, progress -> {})
+                    .revokeOnReplicas(List.of(new Identity(Scope.READ, "former", 1))));
+            new Thread(onReplicas).start();
+
             Run revoke = local.run("revoke trade 2");
             revoke.failedWith(1, "oms-1: no leader answered");
             revoke.failedWith(1, "again with --serial 1");
             assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
 
+            assertThat(onReplicas.get()).singleElement().asString().startsWith("oms-1: ");
+            try (Cluster revoked = Cluster.open(cluster.file(), former)) {
+                for (String node : List.of("oms-2-a", "matching-1-a", "bus-1-a")) {
+                    assertThatThrownBy(() -> revoked.node(node).status(TestCluster.PATIENCE))
+                            .hasMessageContaining("revoked");
+                }
+            }
             assertGatewayHearsWhileReplicasAreAwaited(local, cluster);
 
             local.ok("start oms-1-a");

@@ -173,7 +173,9 @@ class RecoveredReadersTest {
         local.ok("register-consumer --stream changes-1 back");
         Path older = disks.copyOf(BUS);
         local.ok("add-group oms");
-        local.ok("register-consumer --stream prices reader");
+        try (Cluster cluster = local.open()) {
+            cluster.bus().call(new BusCall.Register("prices", "reader"), TestCluster.PATIENCE);
+        }
         local.ok("retire" + RISK);
         local.ok("retire-consumer --stream changes-1 back");
         local.ok("register-consumer --stream changes-1 back");
