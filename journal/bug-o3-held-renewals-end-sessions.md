@@ -23,5 +23,6 @@ silence now counts whenever the kernel is retransmitting them (`TcpInfo`). `TCP_
 its requests, and reading those without bound is what the pause prevents.
 
 **Test.** `HeldRequestsTest`: the trader stays, across a change of leader too; a dead gateway's orders go; a departed trader's go; a paused trader's go with its host.
+`SharesTest.whileFullDisksHoldRequestsBackOrdersGoOnlyWithTheirGateway` rules out the same fault under full disks.
 
 **Cost.** While batches are held up, each gateway loop adds two small log entries a second. An order's path is unchanged.

@@ -10,8 +10,18 @@ Found by a model that sent 100,000 deposits to a group with little `record_bytes
 
 **Cost.** 8 bytes a held key.
 
-**Open.** If the table turns over within a minute and also gets keys without a time, or from a fast clock, new keys still meet the filter.
-A copy of such a key may name any time in the minute after its use, just as a new key does. Refusing every copy and no new key therefore means
-knowing all such keys of the last minute exactly, and nothing bounds their number. In fixed memory something must be refused. A second filter for that minute
-fills as the first does, and keeping those keys in the table would refuse other keys without a time. The refusal moves no funds and names its cause,
-and more `record_bytes` ends it. `RecordsTest.keysWithATimeOfIssueGoOnBesideAFloodOfKeysWithout` is expected to fail.
+**Open.** If the table turns over within a minute and also gets keys without a time, or from a fast clock, new keys still meet the filter. They are then refused as often as
+keys without a time are: none in the first 4 million with 48 MB. The refusal moves no funds and names its cause, and more `record_bytes` ends it.
+`RecordsTest.keysWithATimeOfIssueGoOnBesideAFloodOfKeysWithout` is expected to fail.
+
+A copy of such a key may name any time in the minute after its use, just as a new key does. Refusing every copy and no new key therefore means knowing all such
+keys of the last minute exactly. Nothing bounds their number, so in fixed memory one of three things must give: a new key with a time, a new key without, or paying once.
+These options were worked through on paper, and each is worse than the bug:
+
+| Option | Why not |
+| --- | --- |
+| Trust that a key without a time never returns with one | A retry that adds a fast clock's time would be paid twice |
+| Keep such keys in the table for their minute, and refuse more of them | This closes it. But transfers have no time by default, and a bulk load would be refused in bulk past a table a minute, which is about 30,000 on the smallest node, even with an empty filter |
+| The same, only while keys with a time are in use | The first of those still meets the filter, and then fails somebody else's bulk load |
+| The same, only once the filter is dense | It can become dense within the minute that is already in doubt |
+| A second filter for that minute | It fills as the first does. The test's 15,000 keys would have 34 bits each if they had all of its room |

@@ -17,6 +17,7 @@ has a bit for each group that has had one of its orders since it last had none, 
 
 **A third.** Another model found that the copies filled a lost group's `waiting_requests`, while a live group answered their sender, so that a bystander's reduce was refused.
 They are now counted, and take at most half. Passing over the busiest group instead could leave only the lost one.
+An account can still fill a lost group's queue with requests that wait for that group, its orders included. Only the first cancel of an order has room beyond it.
 
 **Tests.** `MassCancelTest.withManyOrdersItWaitsOnlyForTheGroupsThatHaveHadThem`, `MassCancelTest.withNothingToCancelAnyLiveGroupAnswersItOnce` and `withNothingToCancelItLeavesRoomInALostGroupsQueue`, and the model of `OmsModelTest`.
 

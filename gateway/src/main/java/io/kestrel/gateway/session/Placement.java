@@ -55,6 +55,19 @@ final class Placement {
                 forget(session);
                 session.join(group);
             } else if (cameAt <= allAsOf) {
+                forget(session);
+                refuse(session);
+            }
+        });
+    }
+
+    /** A client gives up on an unknown account, so the log must agree that this gateway's file has every group. */
+    private void refuse(Session session) {
+        int asked = views.size();
+        views.get(0).group.call(new OmsCall.GetCapacities(), reply -> {
+            if (reply instanceof OmsReply.Capacities logged && logged.memory().omsGroups() > asked) {
+                session.close(CloseCause.UNAVAILABLE, "this gateway's cluster file lacks oms-" + (asked + 1));
+            } else {
                 session.close(CloseCause.UNKNOWN_ACCOUNT, "there is no account " + session.account());
             }
         });

@@ -8,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.ReportCursor;
 import io.kestrel.client.TraderOptions;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.gateway.Gateway;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.CloseCause;
@@ -24,6 +29,8 @@ import io.kestrel.simulator.exchange.TradingFloor.Raw;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -328,6 +335,33 @@ class GatewayTest {
         floor.gatewayHost.crash();
         floor.await(
                 "the dead gateway's orders are gone", () -> floor.orders(BOB).isEmpty());
+    }
+
+    @Test
+    void aGatewayWhoseFileLacksAGroupSendsItsTradersOn() {
+        TradingFloor floor = new TradingFloor(2, 1L << 30);
+        ClusterConfig usual = floor.usual;
+        Address address = new Address("behind", 1);
+        List<NodeConfig> nodes = new ArrayList<>(usual.nodes());
+        nodes.removeIf(node -> node.group().equals("oms-2"));
+        nodes.add(new NodeConfig("behind", NodeConfig.GATEWAY, address, Path.of("behind")));
+        ClusterConfig old = ClusterConfig.of(usual.id(), Shape.INSTRUMENTS, Shape.ACCOUNTS, usual.tuning(), nodes);
+        floor.world
+                .addHost("behind", (platform, disk, scratchpad) -> {
+                    Key key = Keys.of(Scope.NODE, "behind");
+                    var unused = new Gateway(platform, old, "behind", key, caller -> false);
+                    // Simulated leaders know no memory, and so do not log the number of groups themselves.
+                    OmsCall groups = new OmsCall.SetMemory(0, 0, 1, 2);
+                    TradingFloor.callOnce(platform, usual.members("oms-1"), key, groups);
+                })
+                .start();
+        floor.world.runFor(5 * World.SECONDS);
+
+        Seat bob = floor.open(BOB, TraderOptions.DEFAULT, address);
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(bob.end).isNull();
+        assertThat(bob.disconnects).first().asString().contains("lacks oms-2");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kestrel.simulator.exchange;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Caller;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderLoop;
 import io.kestrel.client.TraderOptions;
@@ -19,6 +20,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -50,6 +52,7 @@ final class TradingFloor {
 
     final World world = new World(7);
     final Exchange exchange;
+    final ClusterConfig usual;
     final Host gatewayHost;
     final Host desk;
 
@@ -67,7 +70,7 @@ final class TradingFloor {
         Tuning tuning = new Tuning(100, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, budgetBytes, reportRetentionBytes);
         Shape shape = new Shape(3, omsGroups, 1, 1, tuning);
         exchange = new Exchange(world, shape);
-        ClusterConfig usual = shape.config("simulated");
+        usual = shape.config("simulated");
         List<NodeConfig> nodes = new ArrayList<>(usual.nodes());
         nodes.add(new NodeConfig("watched", NodeConfig.GATEWAY, WATCHED, Path.of("watched")));
         ClusterConfig config = ClusterConfig.of(usual.id(), Shape.INSTRUMENTS, Shape.ACCOUNTS, tuning, nodes);
@@ -163,6 +166,24 @@ final class TradingFloor {
         requireNonNull(platform).network().connect(gateway, key, raw);
         await("the link is open", () -> raw.link != null);
         return raw;
+    }
+
+    /** Sends a command from a process of the test's own, until it is answered. */
+    static void callOnce(Platform platform, List<Member> members, Key key, OmsCall command) {
+        Caller caller = new Caller(platform, members, key);
+        platform.add(nowNs -> {
+            caller.poll(nowNs);
+            return false;
+        });
+        caller.call(false, OmsCall.CODEC.encode(command), new Caller.Answer() {
+            @Override
+            public void onReply(DirectBuffer body) {}
+
+            @Override
+            public void onRejected(String cause) {
+                throw new AssertionError(cause);
+            }
+        });
     }
 
     /** A client's session, and all that it has heard. */
