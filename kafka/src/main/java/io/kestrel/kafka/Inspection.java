@@ -38,11 +38,11 @@ final class Inspection {
         } catch (AuthorizationException | PolicyViolationException | UnknownTopicOrPartitionException e) {
             // The notes name what is left.
         }
-        List<String> found = new ArrayList<>();
+        // In this order a setting that has just gone wrong is not named without its effect.
+        List<String> found = new ArrayList<>(topics.notesOn(stream));
         if (Settings.refusal(topics::checkTables).isPresent()) {
-            found.add("nothing more of " + stream + " is trimmed until the consumers' topics are in order");
+            found.add(0, "nothing more of " + stream + " is trimmed until the consumers' topics are in order");
         }
-        found.addAll(topics.notesOn(stream));
         notes = List.copyOf(found);
     }
 }

@@ -140,8 +140,12 @@ class KafkaBusTest extends KafkaScenario {
 
         set(settings.names().topic(), "flush.messages", Long.toString(Long.MAX_VALUE));
 
-        await(() -> leader.notes().toString().contains("could lose a consumer's name"), leader.notes()::toString);
-        assertThat(leader.notes()).anyMatch(note -> note.contains("nothing more of trades-1 is trimmed"));
+        // Brokers learn of a setting one by one, and one look may ask several.
+        await(
+                () -> leader.notes()
+                        .toString()
+                        .matches(".*nothing more of trades-1 is trimmed.*could lose a consumer's name.*"),
+                leader.notes()::toString);
         Leader follower = node(1, 1);
         await(() -> follower.notes().equals(leader.notes()), follower.notes()::toString);
         publish(leader, 20);
