@@ -22,10 +22,10 @@ behind a stranger's record, and passes over copies and other streams' records. A
 | Bound the IDs in a range by its number of offsets | A skip and a run of copies can cancel, and each run of markers costs a search |
 | Ask the partition which producers have had a marker | It forgets a producer after a day |
 
-Batches of releases up to 0.3.0 name no offset. One counts if it has its publisher's header, unless the partition knows its producer for a stranger. That cannot tell
+**Open.** Batches of releases up to 0.3.0 name no offset. One counts if it has its publisher's header, unless the partition knows its producer for a stranger. That cannot tell
 a copy of such a record which keeps the header and was written in a transaction, or over a day ago. Telling those would mean reading an upgraded topic whole before each fence.
 So past the sound part the deletion still reads every record.
 
 **Cost.** 24 more bytes in each batch.
 
-**Tests.** `KafkaSearchTest`, and `KafkaContinuityTest.anOldRecordThatIsWrittenAgainDoesNotMisleadTheDeletion`.
+**Tests.** `KafkaSearchTest`, whose last check is the open case and is expected to fail, and `KafkaContinuityTest.anOldRecordThatIsWrittenAgainDoesNotMisleadTheDeletion`.

@@ -304,6 +304,28 @@ class KafkaHazardTest extends KafkaScenario {
     }
 
     @Test
+    void groupOffsetsThatAreOlderThanTheTopicCostAStockConsumerRepeatsAndOursNothing() throws IOException {
+        String offsets = "__consumer_offsets-0";
+        publishAndStop(1, 100);
+        List.of("own", "stock").forEach(name -> bus.call(new BusCall.Register(STREAM, name), TIMEOUT));
+        long offsetOfId0 = StockConsumer.lastOffset(kafka.bootstrap(), settings.partition(STREAM)) - 100;
+        bus.call(new BusCall.Commit(STREAM, "own", 20), TIMEOUT);
+        commitOffset("stock", offsetOfId0 + 21);
+        copy(offsets);
+        bus.call(new BusCall.Commit(STREAM, "own", 80), TIMEOUT);
+        commitOffset("stock", offsetOfId0 + 81);
+        try (Leader leader = leader(2)) {
+            await(() -> leader.consumers().contains(new BusCall.Cursor("stock", 80)), leader.consumers()::toString);
+        }
+
+        restartWithCopiesOf(offsets);
+
+        assertThat(cursorOf("own")).isEqualTo(80);
+        assertThat(cursorOf("stock")).isEqualTo(20);
+        assertThat(idBeforeFirstRecordOf("stock")).isEqualTo(20);
+    }
+
+    @Test
     void aCoordinatorThatIsBehindThePartitionCatchesUp() throws IOException {
         publishAndStop(1, 100);
         copy(TRANSACTION_LOG);

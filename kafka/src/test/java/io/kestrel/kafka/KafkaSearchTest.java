@@ -118,5 +118,14 @@ class KafkaSearchTest extends KafkaScenario {
         assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).tail()).isEqualTo(HISTORY.at(300));
         assertThat(bus.idBeforeNext(STREAM, 120, TIMEOUT)).isEqualTo(150);
         readThrough(bus.read(STREAM, Chain.after(HISTORY.at(200))), 200, 300);
+
+        // One that is written in a transaction has had a marker, as a publisher has.
+        try (var copier = new FirstRelease(settings, STREAM)) {
+            copier.send(HISTORY.block(0, 10), headers).commitTransaction();
+        }
+        expectFailure(
+                "K12",
+                () -> assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).tail())
+                        .isEqualTo(HISTORY.at(300)));
     }
 }
