@@ -113,7 +113,7 @@ final class Publication {
             kept.set(answer);
             done.run();
         }));
-        return answered ? Optional.of(kept.get()) : Optional.empty();
+        return answered ? Optional.ofNullable(kept.get()) : Optional.empty();
     }
 
     /** The next block that has been appended, or null if none comes in time. */

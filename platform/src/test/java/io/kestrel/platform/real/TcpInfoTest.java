@@ -25,7 +25,7 @@ class TcpInfoTest {
     TcpInfoTest() throws IOException {
         Epoll.ensureAvailability();
         port = LinuxSocket.newSocketStream(SocketProtocolFamily.INET);
-        port.bind(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0));
+        port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         port.listen(1);
         client.setReceiveBufferSize(64 << 10);
         client.connect(port.localAddress());
