@@ -7,10 +7,13 @@ Found by a model that tested restores. B had taken over from A. After the restor
 **Fix.** From rules 4 on, that does not hold for the client that the account knows to be ousted, nor for one whose stream ID is from before the
 latest login that was kept. A session gets no ID beyond the login that ends it, and clients of every release send theirs, so this needs no list of old clients.
 
-If the restore has lost the take-over itself, the ousted client is the latest known, and may return first. The account then keeps the stream ID that it brought from before the
+If the restore has lost the take-over itself, the ousted client is the latest known, and may return first. The account then keeps the report number that it brought from before the
 restore. A client that brings a higher one had ousted it, and does so again.
 
-**Tests.** In `SessionsTest`: `aRestoreDoesNotLetTheOustedClientBackIn`, `aRestoreTellsEarlierClientsFromOneWhoseLoginItHasLost` and `aTakeOverThatARestoreHasLostStandsWhoeverReturnsFirst`.
+**Wrong first.** That compared stream IDs. A model that tested it found that a client which has just caught up holds an ID from before its own login, so the ousted one won.
 
-**Limits.** The stream ID is the only evidence that outlives the loss. A client that gives none is known only as the last ousted one. A later client that was still reading
-reports from before its predecessor's last is told `superseded`, and must take over again. After a forced admission IDs do not leap, so the first to return stays.
+**Tests.** In `SessionsTest`: `aRestoreDoesNotLetTheOustedClientBackIn`, `aRestoreTellsEarlierClientsFromOneWhoseLoginItHasLost`, `aTakeOverThatARestoreHasLostStandsWhoeverReturnsFirst`
+and `aHigherStreamIdShowsNoTakeOver`.
+
+**Limits.** What the clients hold is the only evidence that outlives the loss. If the account had no report after a lost take-over, or the loss was a forced admission, the first to return stays.
+A later client that was still catching up on reports which its predecessor had is told `superseded`, and must take over again. A client that gives no stream ID is known as an earlier one only if it was the last ousted.

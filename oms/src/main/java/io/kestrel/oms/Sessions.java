@@ -31,11 +31,8 @@ final class Sessions {
     /** By slot: that session's start in the log's time. */
     private final LongArray loginTimesMs;
 
-    /**
-     * By slot: if the latest client was let in after a restore without taking over, the stream ID that it had from before.
-     * Otherwise zero.
-     */
-    private final LongArray idsBeforeRestore;
+    /** By slot: {@link #owedBeforeRestore(int, Submission)} of the latest client, when it came. */
+    private final LongArray owedBeforeRestore;
 
     Sessions(OmsState state, MatchingLink matching, Reporter reporter) {
         this.state = state;
@@ -48,7 +45,7 @@ final class Sessions {
         leases = new Leases(state.memory, this::onGatewayLost);
         loginReportIds = state.sinceRules4.array(0);
         loginTimesMs = state.sinceRules4.array(0);
-        idsBeforeRestore = state.sinceRules4.array(0);
+        owedBeforeRestore = state.sinceRules4.array(0);
     }
 
     /** See {@link MatchingLink#cancelWork}. */
@@ -163,16 +160,17 @@ final class Sessions {
         return login.streamId != 0 && FoldedNumbers.unfold(login.streamId, latestId) < latestId;
     }
 
-    /** Of two clients that a restore has left to themselves, the one that had got further had ousted the other. */
+    /** Of two clients that a restore has left to themselves, the one that had got more reports had ousted the other. */
     private boolean hadTakenOverBeforeRestore(int slot, Submission login) {
-        long latestsId = slot < idsBeforeRestore.length() ? idsBeforeRestore.get(slot) : 0;
-        return latestsId != 0 && idBeforeRestore(login) > latestsId;
+        long latests = slot < owedBeforeRestore.length() ? owedBeforeRestore.get(slot) : 0;
+        return latests != 0 && owedBeforeRestore(slot, login) > latests;
     }
 
-    /** Zero for a client that takes over, or has followed the stream since. */
-    private long idBeforeRestore(Submission login) {
-        long id = FoldedNumbers.unfold(login.streamId, reporter.lastId());
-        return (login.options & Submission.TAKE_OVER) == 0 && Eras.hasLeapt(id, reporter.lastId()) ? id : 0;
+    /** The next report that a client was owed. Zero if it takes over, does not resume, or has had reports since. */
+    private long owedBeforeRestore(int slot, Submission login) {
+        long lastReport = accounts.get(slot, Accounts.LAST_REPORT);
+        long held = FoldedNumbers.unfold(login.lastReport, lastReport);
+        return (login.options & Submission.TAKE_OVER) == 0 && Eras.hasLeapt(held, lastReport) ? held + 1 : 0;
     }
 
     /** Zero if the latest login came before the fourth rules. */
@@ -196,8 +194,8 @@ final class Sessions {
             loginTimesMs.set(slot, leases.logTimeMs());
             if (accounts.has(slot, Accounts.RESTORED)
                     || !isSameClient(login.token, accounts.detail(slot, Accounts.TOKEN))) {
-                idsBeforeRestore.grow(slot + 1);
-                idsBeforeRestore.set(slot, idBeforeRestore(login));
+                owedBeforeRestore.grow(slot + 1);
+                owedBeforeRestore.set(slot, owedBeforeRestore(slot, login));
             }
         }
         long session = accounts.detail(slot, Accounts.LOGINS) + 1;

@@ -114,23 +114,36 @@ class SessionsTest {
     @Test
     void aTakeOverThatARestoreHasLostStandsWhoeverReturnsFirst() {
         long carol = 3L << Submission.ATTEMPT_BITS;
+        long sinceRestore = Generations.start(2);
         login(ANN + 1, TAKE_OVER);
-        long annsId = oms.venue().lastReportId();
+        oms.machine.startGeneration(2);
+
+        assertThat(resume(ANN + 2, 0, 0).session).isEqualTo(2);
+        assertThat(resume(ANN + 3, sinceRestore, 0).session).isEqualTo(3);
+        assertThat(resume(BOB + 2, 9, 0).session).isEqualTo(4);
+        assertThat(resume(ANN + 4, sinceRestore, 0).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(resume(carol + 2, 5, 0).outcome).isEqualTo(Outcome.FENCED);
+
+        login(ANN + 5, TAKE_OVER);
+        assertThat(resume(carol + 3, 20, 0).outcome).isEqualTo(Outcome.FENCED);
+    }
+
+    /** One that has caught up holds the ID of its last report, which may be from before its own login. */
+    @Test
+    void aHigherStreamIdShowsNoTakeOver() {
         oms.machine.startGeneration(2);
         oms.leapReportsTo(Generations.start(2));
 
-        assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
-        assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
-        assertThat(resume(BOB + 2, annsId + 9).session).isEqualTo(4);
-        assertThat(resume(ANN + 4, oms.venue().lastReportId()).outcome).isEqualTo(Outcome.FENCED);
-        assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
-
-        login(ANN + 5, TAKE_OVER);
-        assertThat(resume(carol + 3, annsId + 20).outcome).isEqualTo(Outcome.FENCED);
+        assertThat(resume(BOB + 2, 1, 2).session).isEqualTo(1);
+        assertThat(resume(ANN + 2, 1, 4).outcome).isEqualTo(Outcome.FENCED);
     }
 
     private Report resume(long token, long streamId) {
-        oms.submit(batch -> Submission.login(batch, 1, token, 1, GATEWAY, 0, 0, 0, streamId, 0));
+        return resume(token, 0, streamId);
+    }
+
+    private Report resume(long token, long lastReport, long streamId) {
+        oms.submit(batch -> Submission.login(batch, 1, token, 1, GATEWAY, 0, lastReport, 0, streamId, 0));
         return oms.reports().get(0);
     }
 
