@@ -10,7 +10,12 @@ Found by a model that tested release 0.3.0 on real brokers. **One case is open**
 The fence reads that from the log (`LostProducers`): behind the lost producer's last batch lies either a marker of ours that is so old, or a message of a leader that has waited already.
 So later leaders do not wait again. `up` and `status` name a missing right.
 
-The first fix had `up` refuse without the right. That left every running cluster as it was, and made an upgrade ask for a right that can change ACLs.
+The first fix had `up` refuse without the right, which would also cover the open case below. It was withdrawn, because it costs more than that case:
+
+- It helps no running cluster, since a rolling upgrade and a withdrawn right never meet `up`.
+- A cluster with the rights that 0.3.0 asked for could not be started again after any outage. That is a certain stop, to avoid one that needs a power cut within milliseconds of a fence under a new ID.
+  The cure for both is the same grant, and neither loses data.
+- `Alter` on the cluster lets its holder change ACLs, so every node's credentials would control all of a shared Kafka. Its owner may rightly prefer to grant it only while `status` asks for it.
 
 **What it assumes.** The broker's clock, as expiry does. And a writer of this release: one of 0.3.0 stamps a batch when it sends it, so a pause just before that escapes the wait.
 During an upgrade it could then add a repeat, which is an alarm, if its broker stayed up while the coordinator lost the ID. `models/batches.pml` has only the direct marker.

@@ -12,10 +12,11 @@ Tombstones could not tell that: they are compacted away, and are lost with the s
 
 A reader of a table also went on from its last offset if the table had grown back that far, and missed new rows for up to 30 s. It now starts again on each new connection.
 
-**Open.** A name that no leader has yet seen has no copy. That is a quarter of a second, or as long as the stream's group has no leader or no contact with Kafka. Registering talks only to Kafka,
-and must work before the cluster starts, so it cannot wait for the copy.
-For the same reason the names that a copy of Kafka does have go back with it: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
+`register-consumer` returns once the leader shows the name, which it does only after logging it, or once the trim margin has passed, as on the built-in bus.
 
-**Cost.** One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
+**Open.** A name that the Java client registers by itself has no copy for a quarter of a second, or as long as its stream has no publishing leader. That client talks only to Kafka, and knows
+neither the margin nor whether the cluster runs. For the same reason the names that a copy of Kafka does have go back with it: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
+
+**Cost.** `register-consumer` takes `trim_margin_ms` while the stream is not being published. One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
 
 **Tests.** In `KafkaHazardTest`: `aNameThatKafkaHasLostIsPutBack...`, whose end expects the open case to fail, and `aTableThatHasLostItsTail...`. `KafkaClusterTest.aGroupRemembersThroughASnapshot...`.

@@ -31,6 +31,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -239,11 +242,24 @@ class KafkaClusterTest {
         try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
                 Cluster cluster = test.open()) {
             var topic = new TopicPartition("kestrel." + cluster.config().id() + "." + RESULTS, 0);
-            test.ok("register-consumer --stream " + RESULTS + " risk");
+            test.ok("stop matching-1-a");
+            var registration =
+                    CompletableFuture.supplyAsync(() -> test.run("register-consumer --stream " + RESULTS + " risk"));
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> cluster.bus()
+                                    .call(new BusCall.Describe(RESULTS), TestCluster.PATIENCE)
+                                    .consumers()
+                                    .contains(new BusCall.Cursor("risk", 0))))
+                    .isTrue();
+            assertThatThrownBy(() -> registration.get(3, TimeUnit.SECONDS), "no leader has the name yet")
+                    .isInstanceOf(TimeoutException.class);
+            test.ok("start matching-1-a");
+            assertThat(registration.join().lines()).containsExactly("risk holds " + RESULTS + " after ID 0");
             Predicate<ClusterStatus> isHeld = status -> status.stream(RESULTS)
                     .filter(results -> results.consumers().contains(new BusCall.Cursor("risk", 0)))
                     .isPresent();
-            test.awaitStatus("the name", isHeld);
+            assertThat(cluster.status()).matches(isHeld, "the leader has the name");
             // Another's fence takes two offsets, and so does the leader's next.
             for (int fences = 0; fences < 10; fences++) {
                 Stranger.fence(cluster.kafka(), RESULTS);

@@ -25,7 +25,7 @@ final class Registrar {
     }
 
     /**
-     * Whether the names that have just been read are all that there are. If not, the next round will have them.
+     * Whether the names that have just been read are all that there are, and logged where the rules allow. If not, the next round will have them.
      *
      * @param sweep whether it is time to log cursors that have only risen
      */
@@ -52,7 +52,7 @@ final class Registrar {
             latest = new Registry(stream, renamed ? version : latest.version(), names);
             logged = latest.version() == 0 || session.keep(latest).equals(Optional.of(latest));
         }
-        return true;
+        return !session.isOver();
     }
 
     private boolean hasFallen(List<Registry.Name> names) {
