@@ -32,7 +32,7 @@ One that cannot tell holds requests and open subscriptions, and refuses within 5
 A new leader also drops what was prepared by a key that its log revokes, which a model that tested the first fix had used to revoke a trader's key.
 
 **What is left.** A process that cannot tell still gives its status and metrics to any key that it does not know to be revoked. Those hold no orders or balances,
-and a good key needs them most when there is no leader. The two cannot be told apart there.
+and a good key needs them most when there is no leader. The two cannot be told apart there, so `aReplicaThatIsCutOffTells...NotEvenItsStatus` is expected to fail.
 
 **Cost.** `revoke` takes 2.1 s longer, except for a trader's key. With `--key-file`, a replica that has no leader cannot be read or forced, and a ledger cannot be read while no
 order-management group has a leader. Gateways and ledgers ask for the list twice a second. Heartbeats are at most 250 ms apart, and they and their answers are up to 10 bytes longer;

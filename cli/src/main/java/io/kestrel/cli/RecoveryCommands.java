@@ -122,7 +122,15 @@ final class RecoveryCommands {
                 System.out.println("The stopped ledgers have the backup's record. Next, start them.");
                 return;
             }
-            Plan plan = planIn != null ? Plan.read(planIn) : decide(cluster, backup);
+            Planner planner = new Planner(cluster, backup, System.out::println);
+            try {
+                carryOut(cluster, backup, planIn != null ? Plan.read(planIn) : decide(cluster, planner));
+            } finally {
+                planner.stopOlderWitnesses();
+            }
+        }
+
+        private void carryOut(Cluster cluster, Backup backup, Plan plan) throws IOException {
             if (planOut != null) {
                 // In this order no plan exists whose generation is free, and a plan that cannot be written takes none.
                 DurableFiles.write(planOut, "");
@@ -140,8 +148,7 @@ final class RecoveryCommands {
             }
         }
 
-        private Plan decide(Cluster cluster, Backup backup) throws IOException {
-            Planner planner = new Planner(cluster, backup, System.out::println);
+        private Plan decide(Cluster cluster, Planner planner) throws IOException {
             if (planOut == null
                     && cluster.localProcesses().size()
                             < cluster.config().nodes().size()) {

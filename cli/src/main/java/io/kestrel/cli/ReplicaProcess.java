@@ -4,6 +4,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.kafka.KafkaEndpoints;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.node.Node;
+import io.kestrel.operations.NodeProcess;
 import io.kestrel.operations.StateMemory;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
@@ -41,18 +42,21 @@ final class ReplicaProcess {
         ClusterConfig config = start.config();
         EventLoop loop = start.loop();
         String name = start.node().name();
+        boolean asked = Boolean.getBoolean(NodeProcess.ONLY_ASKED);
         SharedScratchpad witness = SharedScratchpad.open(config.id(), name);
         witness.keep(loop::log);
         loop.execute(Urgency.LOOP::assume);
         if (config.kafka().isEmpty()) {
             return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness)
                     .withStateBytes(stateBytes)
+                    .keepingRules(asked)
                     .awaitingSetup());
         }
         Duration margin = Duration.ofMillis(config.tuning().trimMarginMs());
         BusAccess kafka = new KafkaEndpoints(start.cluster().kafka(), margin, loop, loop::log);
-        return loop.call(
-                () -> new Node(loop, config, name, start.key(), disk, witness, kafka).withStateBytes(stateBytes));
+        return loop.call(() -> new Node(loop, config, name, start.key(), disk, witness, kafka)
+                .withStateBytes(stateBytes)
+                .keepingRules(asked));
     }
 
     /** Hands over first, and closes the sockets at once, which the JVM would leave open for 300 ms more. */

@@ -92,6 +92,9 @@ class UpgradeTest {
                             1,
                             "results-1: IDs %d to %d"
                                     .formatted(atBackup.lastId("results-1") + 1, atEnd.lastId("results-1")));
+            for (String asked : List.of("oms-1-a", "bus-1-a")) {
+                assertThat(local.process(asked).log()).content().doesNotContain("of the rules, so it starts");
+            }
             assertThat(local.ok(restore + " --accept-data-loss")).anyMatch(line -> line.contains(release.undone()));
             local.ok("up");
             local.ok("verify");

@@ -156,6 +156,14 @@ public final class Node {
         return this;
     }
 
+    /** For a node that is only to be asked, and whose folder must still open under the release that wrote it. */
+    public Node keepingRules(boolean keeps) {
+        if (keeps) {
+            rules.keep();
+        }
+        return this;
+    }
+
     /** For a cluster that an operator sets up and repairs, which is every one but a warm-up's or a simulated one. */
     public Node awaitingSetup() throws IOException {
         if (Streams.kind(config.node(replica.name()).group()).equals("bus")) {

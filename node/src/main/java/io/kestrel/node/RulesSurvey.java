@@ -22,6 +22,8 @@ final class RulesSurvey {
     /** Only this round's answers count, since a member may have gone back to its old release. */
     private final Map<Member, Integer> known = new HashMap<>();
 
+    private boolean kept;
+
     RulesSurvey(Platform platform, ReplicaView replica, Host host, Proposer proposer, Survey survey) {
         this.platform = platform;
         this.replica = replica;
@@ -30,8 +32,13 @@ final class RulesSurvey {
         this.survey = survey;
     }
 
+    /** This node starts no newer rules. */
+    void keep() {
+        kept = true;
+    }
+
     void poll(long nowNs) {
-        if (!survey.isDue(nowNs)) {
+        if (kept || !survey.isDue(nowNs)) {
             return;
         }
         Rules rules = host.machine().rules();

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 
 /** One node's process on this machine. Any process may start or stop it: all that they share is files. */
 public final class NodeProcess {
+    /** The system property that {@link #startToAsk} sets. */
+    public static final String ONLY_ASKED = "kestrel.onlyAsked";
+
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration EXIT = Duration.ofSeconds(60);
     private static final String PID = ".pid";
@@ -107,6 +110,11 @@ public final class NodeProcess {
     /** Starts the node in the background unless it is running, and returns its pid without waiting for it. */
     public long start() throws IOException {
         return start(List.of(), Map.of());
+    }
+
+    /** The same, but a replica starts no newer rules than its log has. */
+    public long startToAsk() throws IOException {
+        return start(List.of("-D" + ONLY_ASKED + "=true"), Map.of());
     }
 
     /** The same, with more JVM flags and environment variables. */

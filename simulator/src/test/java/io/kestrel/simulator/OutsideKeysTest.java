@@ -108,6 +108,17 @@ class OutsideKeysTest {
         assertThat(ask(follower, LEAVER, OutsideKeysTest::read)).contains("cannot tell");
     }
 
+    @Test
+    void aReplicaThatIsCutOffTellsAKeyThatWasRevokedSinceNotEvenItsStatus() {
+        scenario.isolateFromPeers(follower);
+        revoke();
+        scenario.waitSeconds(3);
+
+        String answer = ask(follower, LEAVER, node -> node.status(PATIENCE));
+
+        KnownBug.expectFailure("T2", () -> assertThat(answer).isNotEqualTo(SERVED));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aReplicaThatWakesToOldHeartbeatsIsNotMisledByThem(boolean led) {

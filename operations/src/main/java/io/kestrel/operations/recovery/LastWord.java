@@ -52,7 +52,7 @@ final class LastWord {
                 if (isMajority(members.size(), group)) {
                     started.put(group, members);
                     for (NodeProcess member : members) {
-                        member.start();
+                        member.startToAsk();
                     }
                 }
             }

@@ -15,8 +15,10 @@ import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ public final class Planner {
     private final Cluster cluster;
     private final Backup backup;
     private final Consumer<String> report;
+    private final List<NodeProcess> started = new ArrayList<>();
 
     /** @throws IllegalArgumentException if the backup is not of this cluster's groups */
     public Planner(Cluster cluster, Backup backup, Consumer<String> report) {
@@ -149,9 +152,26 @@ public final class Planner {
     public void startWitnesses() throws IOException {
         requireStopped(node -> !outlivesRestore(node));
         for (NodeProcess process : cluster.localProcesses()) {
-            if (outlivesRestore(process.node())) {
-                process.start();
+            if (outlivesRestore(process.node()) && !process.isRunning()) {
+                process.startToAsk();
+                started.add(process);
             }
+        }
+    }
+
+    /** Stops those that {@link #startWitnesses} has started on an earlier release's rules, which they would keep for good. */
+    public void stopOlderWitnesses() throws IOException {
+        NodeProcess.stop(started.stream()
+                .filter(process -> process.node().isReplica() && !hasLatestRules(process.node()))
+                .toList());
+    }
+
+    private boolean hasLatestRules(NodeConfig node) {
+        try {
+            Rules rules = Rules.CODEC.decode(cluster.node(node.name()).control(NodeMessage.GetRules::new, TIMEOUT));
+            return rules.started() == rules.known();
+        } catch (KestrelException unknown) {
+            return false;
         }
     }
 

@@ -1,0 +1,11 @@
+# A restore that was refused upgraded the folders
+
+Suspected by a model that read the code. It then ran this release's `restore` on a stopped cluster of 0.3.0, which answered "Nothing was changed".
+After that, 0.3.0's order management and bus stopped at every start.
+
+**Cause.** A restore starts those nodes to ask them, and a leader starts the newest rules as soon as all its members know them.
+
+**Fix.** Nodes that a restore starts keep their log's rules (`NodeProcess.startToAsk`). It stops a bus node that is on older rules when it ends, so that the next start upgrades it.
+0.3.0 then came up on the same folders, and `verify` passed. Folders of 0.1.0 are still upgraded, since this release's nodes cannot run its rules.
+
+**Test.** `UpgradeTest.itsBackupRestores`.
