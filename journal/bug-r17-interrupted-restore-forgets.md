@@ -11,5 +11,6 @@ revocations of every such plan. Running the old folders under a lowered file wou
 **Test.** `RestorePlanTest.anInterruptedRestoreGoesOnWithItsPlanAndAnotherKeepsItsRevocations`.
 
 **A second bug, from that fix.** A model that tested it saved the cluster's file and `generations` between a restore and `up`, traded, lost the machine and restored
-on the copy. The plan had no mark of a start, so generation 2 was used again and a trade's ID got a second content. A stored plan is now taken up only if a majority of
-every group's data folders is here, and none has had a leader in that generation. See `RestorePlanTest.aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan`.
+on the copy. The plan had no mark of a start, so generation 2 was used again and a trade's ID got a second content. A stored plan is now taken up only if no data folder has had a leader in that generation,
+and something shows that none elsewhere has: a whole bus with lower fences, one group's unrestored majority, or a majority of every group. The first version took only the last, and
+a second model showed that a restore for lost disks then could not go on. See `RestorePlanTest.aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan`.

@@ -30,6 +30,12 @@ final class RecoveryCommands {
 
         @Override
         final void run(Cluster cluster) throws IOException {
+            if (cluster.hasGivenKey()) {
+                // Ledgers would refuse it, and what they hold would seem not to exist.
+                throw new IllegalArgumentException(
+                        "a recovery takes no --key-file, since nodes cannot then tell whether"
+                                + " a key is revoked. Run it where the cluster's secret is; it needs no other key");
+            }
             try (Cluster recovering = cluster.reopenForRecovery()) {
                 recover(recovering);
             }

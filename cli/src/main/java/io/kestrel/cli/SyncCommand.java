@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "sync",
         description = "Print a range of a stream from one node's buffer as CSV: all of it, or nothing and exit 3.")
-final class SyncCommand extends RecoveryCommands.RecoveryCommand {
+final class SyncCommand extends ClusterCommand {
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
     @Option(names = "--node", paramLabel = "NODE", required = true, description = "The node to read from.")
@@ -29,7 +29,13 @@ final class SyncCommand extends RecoveryCommands.RecoveryCommand {
     private long toId;
 
     @Override
-    void recover(Cluster cluster) throws IOException {
+    void run(Cluster given) throws IOException {
+        try (Cluster cluster = given.reopenForRecovery()) {
+            print(cluster);
+        }
+    }
+
+    private void print(Cluster cluster) throws IOException {
         StreamCsv csv = new StreamCsv(stream);
         if (fromId < 1 || toId < fromId) {
             throw new IllegalArgumentException(

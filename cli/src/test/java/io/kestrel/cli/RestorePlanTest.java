@@ -85,6 +85,9 @@ class RestorePlanTest {
             local.ok(restore + interrupted);
 
             assertThat(local.ok(restore)).anyMatch(line -> line.contains("This machine is in generation 2"));
+            // As if these had been lost, and the restore had been killed before it came to them.
+            new Disks(local, dir).erase("matching-1-a");
+            assertThat(local.ok(restore)).anyMatch(line -> line.contains("This machine is in generation 2"));
 
             local.ok("up");
             local.ok("stop bus-1-a");
@@ -108,6 +111,7 @@ class RestorePlanTest {
             String restore = "restore --bus-lost --accept-data-loss --from " + dir.resolve("backup");
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
             local.ok("down");
+            local.run(restore + " --key-file " + local.keyFile("admin other")).failedWith(2, "takes no --key-file");
             local.ok(restore);
             assertThat(local.ok(restore)).anyMatch(line -> line.startsWith("going on with the restore"));
             local.ok("up");

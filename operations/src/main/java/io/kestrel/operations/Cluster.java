@@ -77,6 +77,11 @@ public final class Cluster implements AutoCloseable {
         return new Cluster(file, givenKey == null ? key(Identity.RECOVERY) : givenKey);
     }
 
+    /** Whether it acts with a key that it was given, which can be revoked. */
+    public boolean hasGivenKey() {
+        return givenKey != null;
+    }
+
     public Path file() {
         return file;
     }

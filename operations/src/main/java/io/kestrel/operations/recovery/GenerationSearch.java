@@ -28,7 +28,9 @@ final class GenerationSearch {
     private final Cluster cluster;
     private final Map<String, List<NodeConfig>> foldersByGroup = new HashMap<>();
     private long highest;
-    private boolean proven;
+    private final boolean foldersProve;
+    private long fenced;
+    private boolean fenceProves;
 
     /** The order-management and matching nodes must be stopped. */
     GenerationSearch(Cluster cluster, Backup backup) throws IOException {
@@ -47,26 +49,30 @@ final class GenerationSearch {
                         .add(node);
             }
         }
-        proven = foldersByGroup.values().stream().anyMatch(this::isMajority);
+        foldersProve = foldersByGroup.values().stream().anyMatch(this::isMajority);
     }
 
     /**
-     * Whether this machine's folders show that no group has had a leader in a generation that was planned. It takes every group,
-     * since one may have run while the others had not. The stored plan shows nothing: it may be a copy from before the start.
+     * Whether a generation that was planned has provably not run. The stored plan shows nothing: it may be a copy from before the
+     * start. A group that is already restored is proof only together with all others, since one may have run alone.
      */
     boolean provesUnrun(long generation) throws IOException {
+        boolean allHere = true;
+        boolean oneUnrestored = false;
         for (String group : new Wiring(cluster.config()).groups()) {
             List<NodeConfig> folders = foldersByGroup.getOrDefault(group, List.of());
-            if (folders.isEmpty() || !isMajority(folders)) {
-                return false;
-            }
+            List<NodeConfig> older = new ArrayList<>();
             for (NodeConfig node : folders) {
-                if (ofFolder(cluster, node) >= generation && hasHadLeader(node)) {
+                if (ofFolder(cluster, node) < generation) {
+                    older.add(node);
+                } else if (hasHadLeader(node)) {
                     return false;
                 }
             }
+            allHere &= !folders.isEmpty() && isMajority(folders);
+            oneUnrestored |= !older.isEmpty() && isMajority(older);
         }
-        return true;
+        return allHere || oneUnrestored || (fenceProves && fenced < generation);
     }
 
     private static boolean hasHadLeader(NodeConfig node) throws IOException {
@@ -119,12 +125,13 @@ final class GenerationSearch {
     /** The newest generation that has fenced the bus, or 0 if the bus is new. It is proof only if the bus cannot have lost its tail. */
     void onFence(long generation, boolean busWhole) {
         highest = Math.max(highest, generation);
-        proven |= generation > 0 && busWhole;
+        fenced = Math.max(fenced, generation);
+        fenceProves |= generation > 0 && busWhole;
     }
 
     /** {@code stated} is one that the operator knows to be above all that were used, or 0. */
     long unused(long stated) {
-        if (!proven && stated <= highest) {
+        if (!foldersProve && !fenceProves && stated <= highest) {
             throw new KestrelException((stated == 0
                             ? "nothing here proves which generations have been used"
                             : "generation " + stated + " has been used")
