@@ -9,10 +9,11 @@ a and b knew only the roll of those two, and elected a leader as "all members". 
 from the newcomer's not being admitted yet, and the invitation took it away.
 
 **Fix.** Until an addition is known to be committed, commits and elections need a majority of both rolls. That matters only from two members to three and from four to five, where it means
-that the newcomer does not count. A check entry follows the commit, so that a node which restarts knows of it.
+that the newcomer does not count. A check entry follows the commit, so that a node which restarts knows of it. A forced node counts the newcomer at once: a model
+that tested the fix found that forcing both survivors otherwise elected nobody.
 
 **Options.** Applying the rule to commits alone would let the other two elect a leader who can never commit, and so never admit the third with an empty disk.
 
 **Cost.** While a host is replaced, the loss of a second member stops the group until that one is back, now until the addition has committed.
 
-**Tests.** `MembersTest.aJoinerDoesNotCommitItsOwnAddition` and the next two.
+**Tests.** `MembersTest.aJoinerDoesNotCommitItsOwnAddition` and the next three.

@@ -13,10 +13,13 @@ A leader also took a new snapshot once its log held four times `snapshot_every_b
 more log as its snapshot is large. That is enough for any follower that fetches faster than the log grows, and a slower one could never catch up. The memory of a log file
 that is deleted is freed at once, since there can now be gigabytes of it.
 
+At first this took no account of the disk. A model that tested it had the kept log take the room of the next snapshot, which stopped the leader. It now gives up while twice
+its snapshot still fits above the reserve.
+
 **Options.** Keeping the old snapshot open would let a fetch end, but the follower would lack the log after it, and fetch the next. Serving the log from disk needs no memory,
 but is a second way of sending entries, beside the one that elections rest on.
 
-**What is left.** The longer log takes only memory that the state and a snapshot could not need, so a leader whose tables are nearly full gives up as before. So does one whose
+**What is left.** The longer log takes only memory that the state and a snapshot could not need, so a leader whose tables or disk are nearly full gives up as before. So does one whose
 follower has far more untrimmed output to fetch than state. A larger `snapshot_every_bytes`, or less load, ends either.
 
 **Cost.** Beside such a follower, the leader's own restart has more to replay.

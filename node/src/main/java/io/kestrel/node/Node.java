@@ -327,6 +327,7 @@ public final class Node {
         more |= feeds.poll(nowNs, revocations);
         detour.poll(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
+        replica.setSpareDiskBytes(pressures.spareDiskBytes());
         if (lead.isHeld()) {
             requests.poll(nowNs);
         }

@@ -32,6 +32,11 @@ final class Pressures {
                 : freeBytes < 2 * reserveBytes ? Pressure.CANCEL_ONLY : Pressure.NONE;
     }
 
+    /** What can be written before the disk causes any pressure. */
+    long spareDiskBytes() {
+        return buffers.freeBytes() - 2 * reserveBytes();
+    }
+
     /** For the node's status. Empty while the disk has room. */
     String diskTrouble() {
         return ofOwnDisk() == Pressure.NONE

@@ -23,6 +23,7 @@ final class Compactor {
     private long dueAtSpentNs;
     private long heldUntilNs;
     private long memoryBytes;
+    private long spareDiskBytes = Long.MAX_VALUE;
     private boolean wanted;
 
     Compactor(
@@ -41,6 +42,10 @@ final class Compactor {
 
     void setMemoryBytes(long bytes) {
         memoryBytes = bytes;
+    }
+
+    void setSpareDiskBytes(long bytes) {
+        spareDiskBytes = bytes;
     }
 
     void requestSnapshot() {
@@ -102,10 +107,14 @@ final class Compactor {
 
     /**
      * A follower that can keep up at all fetches faster than the log grows, so the log grows by less than a snapshot's size
-     * meanwhile. It takes only the memory that is left by the state, and by the 9/8 of it that a snapshot can hold.
+     * meanwhile. It takes only the memory that is left by the state, and by the 9/8 of it that a snapshot can hold,
+     * and ends while the disk still has room for the next snapshot, which may be larger.
      */
     private long fetchAllowanceBytes() {
         long bytes = snapshots.validBytes();
+        if (spareDiskBytes < 2 * bytes) {
+            return 0;
+        }
         return memoryBytes == 0 ? bytes : Math.max(0, Math.min(bytes, memoryBytes - bytes * 17 / 8));
     }
 

@@ -14,6 +14,7 @@ final class History {
 
     private final Settings settings;
     private long commitIndex;
+    private long forcedJoinIndex;
     private long excusedAfterIndex;
     private long excusedBytes;
 
@@ -44,7 +45,12 @@ final class History {
 
     /** Whether a member may be part of a majority yet. */
     boolean counts(String name) {
-        return membership.counts(name, commitIndex);
+        return membership.joinedAt() == forcedJoinIndex || membership.counts(name, commitIndex);
+    }
+
+    /** A forced admission does without the earlier members, so the last addition counts whether or not it is committed. */
+    void onForced() {
+        forcedJoinIndex = membership.joinedAt();
     }
 
     /** Only a forced admission can give up what was committed. */
@@ -61,6 +67,7 @@ final class History {
     void cutAfter(long index) {
         store.cutAfter(index);
         membership.cutAfter(index);
+        forcedJoinIndex = forcedJoinIndex > index ? 0 : forcedJoinIndex;
     }
 
     /** Goes on after a snapshot that is already on disk. */

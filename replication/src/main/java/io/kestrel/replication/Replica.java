@@ -110,6 +110,11 @@ public final class Replica implements Leadership {
         compactor.setMemoryBytes(bytes);
     }
 
+    /** Says how much of the disk can be filled before it counts as nearly full. */
+    public void setSpareDiskBytes(long bytes) {
+        compactor.setSpareDiskBytes(bytes);
+    }
+
     /** How many bytes the log has ever taken. Only differences mean anything. */
     public long logPosition() {
         return log.position(log.lastIndex());

@@ -173,6 +173,7 @@ final class Roles {
             observe(Eras.nextAfter(store.term(), platform.epochMillis()));
         }
         forced = true;
+        history.onForced();
         candidacy.preparedTerm = store.term();
         store.admit(settings.name());
         return "";

@@ -294,6 +294,25 @@ class FailoverTest {
         scenario.healAndAudit();
     }
 
+    /** A fourth member, unlike a fifth, counts from the moment that it is logged. */
+    @Test
+    void norDoesAddingAFourth() {
+        var scenario = new Scenario(5);
+        Replica leader = scenario.awaitLeader("matching-1");
+        List<Replica> peers = scenario.peersOf(leader);
+        List<Replica> four = scenario.peersOf(peers.get(0));
+        scenario.resize(four, List.of(leader, peers.get(2), peers.get(3)));
+        peers.subList(1, 3).forEach(peer -> peer.host().pause());
+        scenario.world.runFor(80 * World.MILLIS);
+
+        var growth = scenario.changeMembers(leader, four);
+        scenario.world.runFor(240 * World.MILLIS);
+
+        assertThat(scenario.statusOf(leader).members()).hasSize(4);
+        assertThat(leader.hasRole("leader")).isFalse();
+        assertThat(growth).isNotCompleted();
+    }
+
     @Test
     void aDeposedLeaderAnswersNoQuery() {
         var scenario = new Scenario(3);

@@ -64,11 +64,7 @@ class LongFetchTest {
         scenario.snapshot(leader);
         empty.host().disk().setSlow(true);
         empty.host().start();
-        scenario.exchange.await(
-                "it fetches",
-                () -> empty.status()
-                        .filter(status -> status.waitingFor().startsWith("a snapshot"))
-                        .isPresent());
+        awaitFetch();
         scenario.world.runFor(200 * World.MILLIS);
 
         assertThat(scenario.statusOf(empty).waitingFor()).startsWith("a snapshot");
@@ -91,6 +87,34 @@ class LongFetchTest {
         long appliedIndex = appliedUnderLoad();
 
         KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+    }
+
+    @Test
+    void aLeaderThatIsShortOfDiskKeepsNoMoreLogForIt() {
+        awaitFetch();
+        scenario.trade(2_000);
+        long snapshotIndex = scenario.statusOf(leader).snapshotIndex();
+        scenario.trade(2_000);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
+        empty.host().disk().setStuck(true);
+
+        // It has nobody to hand over to.
+        scenario.peersOf(leader).get(1).host().disk().setNearlyFull(true);
+        scenario.waitSeconds(2);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
+        leader.host().disk().setNearlyFull(true);
+        scenario.waitSeconds(3);
+
+        assertThat(leader.hasRole("leader")).isTrue();
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isGreaterThan(snapshotIndex);
+    }
+
+    private void awaitFetch() {
+        scenario.exchange.await(
+                "it fetches",
+                () -> empty.status()
+                        .filter(status -> status.waitingFor().startsWith("a snapshot"))
+                        .isPresent());
     }
 
     private long appliedUnderLoad() {

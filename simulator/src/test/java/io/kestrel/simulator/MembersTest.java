@@ -267,6 +267,18 @@ class MembersTest {
     }
 
     @Test
+    void orIfTheOtherTwoAreForced() {
+        Machine next = addJustAsTheOtherDies();
+        site.world.runFor(3 * World.SECONDS);
+
+        Stream.of(b, next)
+                .forEach(machine -> assertThat(machine.control(NodeMessage.ForceAdmission::new))
+                        .isCompleted());
+
+        site.await("one leads the other", () -> (b.leads() && next.follows(b)) || (next.leads() && b.follows(next)));
+    }
+
+    @Test
     void onceThatIsCommittedItCountsAlsoAfterRestarts() {
         Machine next = replaceA();
         site.world.runFor(World.SECONDS);

@@ -109,7 +109,12 @@ enum PlantedBug {
             "replication/Leader",
             "log.lastIndex(), startNs)",
             "log.lastIndex(), platform.nanoTime())",
-            () -> new FailoverTest().addingAMemberDoesNotProlongALostLead());
+            () -> new FailoverTest().norDoesAddingAFourth()),
+    JOINER_COMMITS_ITS_OWN_ADDITION(
+            "replication/Membership",
+            "commitIndex >= joinedAt ||",
+            "true ||",
+            () -> new MembersTest().aJoinerDoesNotCommitItsOwnAddition());
 
     private static final int MOST_SEEDS = 1_000;
 
