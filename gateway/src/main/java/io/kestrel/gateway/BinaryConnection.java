@@ -52,8 +52,8 @@ final class BinaryConnection implements TraderPort {
         this.scratch = scratch;
         this.link = link;
         this.version = link.version();
-        this.openedNs = platform.nanoTime();
-        sessions.timers().about(openedNs + LOGON_NS, () -> {
+        this.openedNs = platform.nanoTime() - link.openingNs();
+        sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
             }

@@ -98,6 +98,21 @@ class MassCancelTest {
     }
 
     @Test
+    void withNothingToCancelItPassesOverALostGroupsFullQueue() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
+        trader.logIn(0);
+        for (int missing = 100; missing < 105; missing++) {
+            trader.cancel(missing);
+        }
+        long request = trader.cancelAll(0);
+        exchange.match(oms, 2, Integer.MAX_VALUE);
+        exchange.deliver("receipts-2-1", oms, Integer.MAX_VALUE);
+
+        assertThat(trader.reports(Kind.ACCEPTED)).map(report -> report.request).containsExactly(request);
+        assertThat(oms.machine.awaitingReceipt(1)).isEqualTo(5);
+    }
+
+    @Test
     void withNothingToCancelItLeavesRoomInALostGroupsQueue() {
         oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
         trader.logIn(0);

@@ -37,6 +37,11 @@ public interface Link {
         return false;
     }
 
+    /** How long it took to open. A peer may have sent its first frame at any time since its handshake began. */
+    default long openingNs() {
+        return 0;
+    }
+
     /** Whose key opened this link. */
     Identity identity();
 

@@ -36,6 +36,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private final Link.Listener listener;
     private final String peer;
     private final FrameReader reader;
+    private final long begunNs;
     private @Nullable Wire wire;
     private @Nullable Handshake handshake;
     private @Nullable Identity identity;
@@ -43,6 +44,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private @Nullable Lifeline lifeline;
     private int maxFrameBytes;
     private int version;
+    private long openingNs;
     private boolean dialled;
     private boolean fromNode;
     private boolean known;
@@ -54,6 +56,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
         this.network = network;
         this.loop = loop;
+        this.begunNs = loop.nanoTime();
         this.reader = new FrameReader(this, network.scratch().frame);
         this.maxFrameBytes = maxFrameBytes;
         this.listener = listener;
@@ -134,6 +137,11 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public boolean isUnacknowledged() {
         return open && TcpInfo.isUnacknowledged(requireNonNull(wire));
+    }
+
+    @Override
+    public long openingNs() {
+        return openingNs;
     }
 
     @Override
@@ -303,6 +311,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
             handshake = null;
             known = true;
             open = true;
+            openingNs = loop.nanoTime() - begunNs;
             cancelDeadline();
             listener.onOpen(this);
         }

@@ -64,6 +64,19 @@ class HandshakeTest {
     }
 
     @Test
+    void aLinkKnowsHowLateTheProofMayBe() throws Exception {
+        try (RawPeer peer = net.dialRaw()) {
+            byte[] hello = RawPeer.hello(1, 2, KEY);
+            peer.send(hello);
+            byte[] proof = RawPeer.signed(2, KEY, hello, peer.receive());
+            Thread.sleep(50);
+            peer.send(proof);
+
+            assertThat(server.awaitOpen().openingNs()).isGreaterThanOrEqualTo(50_000_000);
+        }
+    }
+
+    @Test
     void aNodeOfTheFirstVersionIsRefused() throws IOException {
         try (RawPeer peer = net.dialRaw()) {
             peer.send(RawPeer.hello(1, 1, Keys.format(KEYS.issue(new Identity(Scope.NODE, "bus-1-a", 1)))));
