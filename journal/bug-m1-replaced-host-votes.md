@@ -12,6 +12,7 @@ comes from the log. A process that is elsewhere is told so in the answer to its 
 
 - A move is two changes: a removal and an addition. The first fix made it in one, on the guess that the new process is never admitted yet.
   A move back to a host that still runs breaks that, and then the old and the new majority need have no member in common.
+  `members` adds before it moves, so that a second run after an interruption does not take the group down to one.
 - A vote is for one campaign. It was for a name, which two processes could each have collected in one term.
 - A follower takes entries from any elected leader, and fetches output from where that leader called. So one that missed a move still follows.
 - `ChangeMembers` names the index at which its sender read the roll, so a late copy undoes nothing.

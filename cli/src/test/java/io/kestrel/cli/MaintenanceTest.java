@@ -7,6 +7,7 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,15 +103,34 @@ class MaintenanceTest {
                     Files.readString(file)
                             .replace(first, moved.toString())
                             .replace("data/matching-1-a", "data/elsewhere"));
-            List<String> survivors = List.of("matching-1-b", "matching-1-d");
-            survivors.forEach(name -> local.ok("start " + name));
-            local.awaitStatus(
-                    "both survivors",
-                    status -> survivors.stream()
-                            .allMatch(name -> status.node(name).replica() != null));
+            // They have not yet answered when the command starts.
+            local.process("matching-1-b").start();
+            local.process("matching-1-d").start();
             local.ok("members matching-1");
             assertThat(members(local, "matching-1")).contains(new Member("matching-1-a", moved));
             trading.verify();
+        }
+    }
+
+    @Test
+    void aGroupThatAnInterruptionLeftShortIsMadeWholeBeforeAMemberMoves() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                Cluster cluster = local.open()) {
+            local.ok("handover bus-1 --to bus-1-a");
+            List<Member> two = cluster.config().members("bus-1").subList(0, 2);
+            cluster.node("bus-1-a").control(call -> new NodeMessage.ChangeMembers(call, two), TestCluster.PATIENCE);
+            Path file = Cluster.fileIn(dir);
+            Member moved = new Member("bus-1-b", new Address("127.0.0.1", local.port() + 70));
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace(
+                                    two.get(1).address().toString(),
+                                    moved.address().toString()));
+
+            local.ok("members bus-1");
+
+            assertThat(members(local, "bus-1")).hasSize(3).contains(moved);
         }
     }
 

@@ -67,7 +67,7 @@ public final class Maintenance {
     }
 
     /** No leader will ever be seen through a key that most members refuse. */
-    private static ClusterStatus unlessRefused(ClusterStatus status, String group) {
+    static ClusterStatus unlessRefused(ClusterStatus status, String group) {
         List<NodeState> members = status.group(group);
         List<String> refusals = members.stream()
                 .filter(member -> Dialer.isRefusal(member.note()))

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,7 +51,10 @@ public final class Membership {
         wanted.stream()
                 .filter(member -> !member.isNamedIn(logged))
                 .forEach(joiner -> JoinerNames.require(joiner.name(), group));
-        for (Member member : wanted) {
+        // A move leaves the group one short, so one that an interrupted run has left short is first made whole.
+        for (Member member : wanted.stream()
+                .sorted(Comparator.comparing(each -> each.isNamedIn(logged)))
+                .toList()) {
             if (!leaderOf(group).members().contains(member)) {
                 bringUp(cluster.process(member.name()));
                 if (member.isNamedIn(leaderOf(group).members())) {
@@ -152,34 +157,39 @@ public final class Membership {
     /** After a power cut a group waits for all its members, so only a replacement can complete its election. */
     private void nameReplacementsIfLeaderless(String group) throws IOException {
         List<Member> wanted = cluster.config().members(group);
-        if (Await.until(ELECTION, () -> {
-            ClusterStatus status = cluster.status();
-            return wanted.stream()
-                    .allMatch(member -> waitingForAnother(status, group, member).isEmpty());
-        })) {
+        if (Await.until(
+                ELECTION,
+                () -> Maintenance.unlessRefused(cluster.status(), group)
+                        .leader(group)
+                        .isPresent())) {
             return;
         }
-        for (Member member : wanted) {
-            if (!waitingForAnother(cluster.status(), group, member).isEmpty()) {
-                bringUp(cluster.process(member.name()));
-                progress.accept(group + " has no leader, so " + describe(List.of(member)) + " is to join its election");
-            }
-        }
+        Set<Member> named = new HashSet<>();
+        // The survivors may still be starting.
         Await.until(CHANGE, () -> {
             ClusterStatus status = cluster.status();
             for (Member member : wanted) {
                 for (String survivor : waitingForAnother(status, group, member)) {
-                    try (Cluster recovering = cluster.reopenForRecovery()) {
-                        recovering.node(survivor).control(call -> new NodeMessage.Invite(call, member), INVITE);
-                    } catch (KestrelException e) {
-                        if (waitingForAnother(cluster.status(), group, member).contains(survivor)) {
-                            throw e;
-                        }
+                    if (named.add(member)) {
+                        bringUp(cluster.process(member.name()));
+                        progress.accept(
+                                group + " has no leader, so " + describe(List.of(member)) + " is to join its election");
                     }
+                    name(member, survivor, group);
                 }
             }
             return status.leader(group).isPresent();
         });
+    }
+
+    private void name(Member replacement, String survivor, String group) throws IOException {
+        try (Cluster recovering = cluster.reopenForRecovery()) {
+            recovering.node(survivor).control(call -> new NodeMessage.Invite(call, replacement), INVITE);
+        } catch (KestrelException e) {
+            if (waitingForAnother(cluster.status(), group, replacement).contains(survivor)) {
+                throw e;
+            }
+        }
     }
 
     /** The nodes that know no leader, and dial this member's name at another address. */
