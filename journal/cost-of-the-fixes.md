@@ -11,3 +11,17 @@ over 40,000 connections, on the built-in bus. Every run is here, in ms.
 | Core-seconds that the host withheld | 68, 3, 2 | 4, 2, 2 |
 
 No cost shows above the noise. The changes were timed only together. On Kafka a trade takes two to three times as long: see [synced topics](kafka-synced-topics.md).
+
+## With O8's exact count of holdings, and the leases of T2
+
+The same method, with 5420e1f. Each order now also looks up the holding for its proceeds.
+
+| | 0.3.0 | With the fixes |
+| --- | --- | --- |
+| Trade, p50 | 8.8, 5.8, 6.6 | 16.1, 7.1, 6.3 |
+| Trade, p99 | 18.6, 10.5, 12.8 | 34.3, 14.4, 13.4 |
+| Answer, p99 | 21.3, 13.1, 17.1 | 36.3, 18.0, 15.7 |
+| Order management applies a request, in a median answer | 0.30, 0.14, 0.19 | 0.56, 0.22, 0.23 |
+| Core-seconds that the host withheld | 44, 3, 8 | 127, 9, 2 |
+
+The trade's p99 was worse in all three pairs. In the two quiet ones it was 0.6 and 3.9 ms worse, which three runs cannot tell from noise. The first pair is mostly the host.

@@ -62,7 +62,7 @@ final class ArchiveClassesCommand implements Callable<Integer> {
 
     /** They dial a port of our own, which says nothing. */
     private static void startKafkasClients() throws IOException {
-        try (var mute = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
+        try (var mute = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             var settings = new KafkaSettings("127.0.0.1:" + mute.getLocalPort(), "none", Map.of(), 0);
             new KafkaEndpoints(settings, Duration.ZERO, Runnable::run, event -> {}).close();
         }
