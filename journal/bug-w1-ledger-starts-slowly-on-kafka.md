@@ -12,10 +12,25 @@ With the archive, the heap and only the optimising compiler's limits changed, it
 
 With only that fault staged (`--groups 2 --rate 2000 --seed 5102`, on 8 cores of a busy machine), three restarts took 3.2, 3.2 and 4.9 s, against 9.9, 3.4 and 4.4 before.
 That leaves little room. At a load average of 250 one took 9.4 s, of which 5.7 passed before any ledger had started.
-No whole audit has run since.
+One whole audit has run since, with the same seed on 8 cores of a machine at a load average of 180: 4.39 s after a crash of all, and 3.96 s after a power cut.
 
 Loading Kafka's classes side by side, as replicas do, was not tried: it saves no processor time, which is what is short.
 
 **Cost.** The archive grows from 18 to about 40 MB.
 
 **Tests.** `StartTest`, which checks the steps and not their time.
+
+## The audits of 0.3.0
+
+One run each, on 8-core virtual machines unless the row says otherwise.
+
+| `audit/run` with | Breaches | Recovery: median, worst | Planted faults caught |
+| --- | --- | --- | --- |
+| `--groups 2 --seed 6201` | None | 0.37 s, 2.22 s | 58 of 58 |
+| `--kafka ... --brokers ... --rate 2000 --seed 6202` | None | 0.39 s, 1.47 s | 58 of 58 |
+| `--replicas 5 --tls --seed 6203` | Promise 9: a bystander waited 3.39 s | 0.18 s, 3.87 s | 56, and 2 not tried |
+| `--cuts --seed 6204` | None | 0.20 s, 1.30 s | 58 of 58 |
+| `--kafka ... --brokers ... --groups 2 --rate 2000 --seed 5102` | Promise 3: 19.95 s. Promise 9: a bystander waited 1.12 s | worst 19.95 s | 54 of 58 |
+| The same on 32 cores | None | 0.21 s, 1.40 s | 58 of 58 |
+| `--groups 2 --rate 2000 --seed 6101`, on 32 cores | None | 0.13 s, 2.11 s | 58 of 58 |
+| `--replicas 5 --tls --seed 6203`, on 32 cores | None | 0.11 s, 0.64 s | 58 of 58 |

@@ -9,6 +9,9 @@ With only the flood staged, up to 65 KB lay unread in the client's socket during
 so [P13](bug-p13-bystander-not-read.md), which was fixed before them, may have had a part in the original waits.
 
 **Fix.** The clients take all that has come before they send again. The check, its limit and the workload are unchanged. In one staging since, on a less busy machine,
-the worst waits were 0.2 to 0.4 s, with at most 10 KB unread. No whole audit has run since.
+the worst waits were 0.2 to 0.4 s, with at most 10 KB unread. In two whole audits on 8 busy cores (seeds 5102 and 6203) the worst waits were 0.41 and 0.29 s.
+
+A model that had not written the change found the check as strict: a gateway frozen for 1.15 s is a breach. But its plain staging still waited 0.95 s once, and the
+original wait has never been staged again, even with the old clients. So the cause is not proved, the bug stays listed, and no test can be expected to fail.
 
 **Test.** `audit/test_clients.py`.
