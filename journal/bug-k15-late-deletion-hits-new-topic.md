@@ -2,7 +2,7 @@
 
 Suspected by a model that read the fixes for Kafka, and shown on real brokers by the test below. **It is open.**
 
-**How it shows.** A publisher's request to delete old records is held up. An operator deletes the topic and runs `repair-bus`, and the new topic grows past the request's offset.
+**How it shows.** A publisher's request to delete old records is held up. An operator deletes the topic and runs `repair-bus`, and the new topic, led by the same broker, grows past the request's offset.
 The request then arrives, and deletes messages that a named consumer has not read.
 
 **Cause.** `DeleteRecords` names a topic by its name, and an offset. It has no topic ID, leader epoch or time, so no broker can tell that it is late.
@@ -16,4 +16,4 @@ The request then arrives, and deletes messages that a named consumer has not rea
 **What holds.** The consumer gets an error and keeps its cursor. The nodes trim only what every name has committed, so they still have the messages: delete the topic and run `repair-bus` once more.
 A broker closes an idle connection after ten minutes, which ends the request.
 
-**Test.** `KafkaCursorTest.aLateDeletionTakesMessagesFromANewTopic...` checks what holds, and expects the read to fail.
+**Test.** `KafkaHazardTest.aLateDeletionTakesMessagesFromANewTopic...` checks what holds, and expects the read to fail.

@@ -8,6 +8,7 @@ Found by a model that tested this release on real brokers. **One case is open.**
 
 **Fix.** Under rules 4 a stream's leader logs the names that it reads, with their cursors (`Registry`). When they change it first writes a rising version to the table of names, behind them.
 A table whose version is lower than the log's has lost its tail, so the leader registers what is missing before it trims (`Registrar`). Otherwise a missing name has been retired.
+A model that tested this put back a copy in which a name still had its last holder's position, which moved the new holder forward. So a cursor that goes back raises the version too, and is put back.
 Tombstones could not tell that: they are compacted away, and are lost with the same tail.
 
 A reader of a table also went on from its last offset if the table had grown back that far, and missed new rows for up to 30 s. It now starts again on each new connection.
@@ -15,7 +16,7 @@ A reader of a table also went on from its last offset if the table had grown bac
 `register-consumer` returns once the leader shows the name, which it does only after logging it, or once the trim margin has passed, as on the built-in bus.
 
 **Open.** A name that the Java client registers by itself has no copy for a quarter of a second, or as long as its stream has no publishing leader. That client talks only to Kafka, and knows
-neither the margin nor whether the cluster runs. For the same reason the names that a copy of Kafka does have go back with it: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
+neither the margin nor whether the cluster runs. For the same reason it believes what Kafka says until the leader is back. Other names go back with a copy of Kafka: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
 
 **Cost.** `register-consumer` takes `trim_margin_ms` while the stream is not being published. One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
 

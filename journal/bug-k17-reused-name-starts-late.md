@@ -10,6 +10,8 @@ Suspected by a model that read the fixes for Kafka, and shown on real brokers by
 Kafka takes no condition on a group's offset, so one that the publisher puts back now names no ID, and raises no cursor.
 A registration clears the position and any offset of Kestrel's own, which a commit that crossed the retirement may have left. A stock group's own offset stays, since its members go on from it.
 
+A model that tested this reused a name with the commands of 0.3.0, which leave its sighting behind. For a name that such a release has registered, a sighting now counts only with an offset.
+
 **Cost.** One more request in each of the publisher's rounds.
 
-**Tests.** In `KafkaCursorTest`: `aPublishersLateWrite...` and `aCommitThatCrossesARetirement...`.
+**Tests.** In `KafkaCursorTest`: `aPublishersLateWrite...`, `aNameThatAnEarlierRelease...` and `aCommitThatCrossesARetirement...`.

@@ -169,7 +169,7 @@ final class Consumers implements AutoCloseable {
     /** How far each named consumer has committed, for one who will trim by it. So what an offset stood for is recorded first. */
     List<Registry.Name> named(String stream) {
         return recordedPlaces(stream, positions.joinTurns(stream)).stream()
-                .map(place -> new Registry.Name(place.consumer, place.startId, place.id))
+                .map(place -> new Registry.Name(place.consumer, place.startId, place.id, 0))
                 .toList();
     }
 
@@ -187,15 +187,14 @@ final class Consumers implements AutoCloseable {
         names.put(REGISTRY, stream + Table.RISING, Table.rowOf(version));
     }
 
-    /** Puts back the names that the table has lost, each where it was. */
+    /** Puts back the names that have come or gone back since the table's version. */
     void recall(Registry registry) {
         String stream = registry.stream();
         for (Registry.Name lost : registry.names()) {
             Table.Turn name = names.takeTurn(stream, lost.consumer());
             // The first look may have been at a broker that is out of date.
-            if (registryVersion(stream) < registry.version() && !isRegistered(stream, lost.consumer())) {
-                positions.takeTurn(stream, lost.consumer()).put(lost.consumer(), Table.rowOf(lost.id()));
-                name.put(lost.consumer(), Table.rowOf(lost.startId()));
+            if (registryVersion(stream) < lost.version()) {
+                recall(stream, lost, name);
             }
         }
         setRegistryVersion(stream, registry.version());
@@ -225,22 +224,42 @@ final class Consumers implements AutoCloseable {
         return row != null && !Arrays.equals(row, JOINING);
     }
 
+    private void recall(String stream, Registry.Name lost, Table.Turn name) {
+        String consumer = lost.consumer();
+        Optional<Place> held = places(stream).stream()
+                .filter(place -> place.consumer.equals(consumer))
+                .findFirst();
+        boolean ahead = held.filter(place -> place.id > lost.id()).isPresent();
+        if (ahead || !isRegistered(stream, consumer)) {
+            Table.Turn position = positions.takeTurn(stream, consumer);
+            position.put(consumer, Table.rowOf(lost.id()));
+            if (ahead) {
+                position.put(consumer + SIGHTING, null);
+                moveOffset(stream, consumer, probe.offsetOf(settings.partition(stream), lost.id() + 1));
+            }
+            name.put(consumer, Table.rowOf(lost.startId()));
+        }
+    }
+
     private void mendOffset(String stream, Place place) {
         TopicPartition partition = settings.partition(stream);
         long offset = place.committed.map(OffsetAndMetadata::offset).orElse(-1L);
         long nextOffset = probe.offsetOf(partition, place.id + 1);
         // One whose next message is gone keeps its bad offset, which is how it learns of that.
-        boolean lost = place.id > place.startId
+        boolean lost = (place.committed.isPresent() || place.id > place.startId)
                 && offset < probe.startOffset(partition)
                 && trimmed(partition).id() <= place.id;
         if (offset > nextOffset || lost) {
-            try {
-                // The table has the ID. This could land after the name has gone to another, whose cursor it must not
-                // raise.
-                commitOffset(brokers, stream, place.consumer, 0, nextOffset);
-            } catch (UnknownMemberIdException running) {
-                // Only the group's members may commit for it now.
-            }
+            moveOffset(stream, place.consumer, nextOffset);
+        }
+    }
+
+    /** It names no ID, which the table has. It could land after the name has gone to another, whose cursor it must not raise. */
+    private void moveOffset(String stream, String consumer, long nextOffset) {
+        try {
+            commitOffset(brokers, stream, consumer, 0, nextOffset);
+        } catch (UnknownMemberIdException running) {
+            // Only the group's members may commit for it now.
         }
     }
 
@@ -282,9 +301,12 @@ final class Consumers implements AutoCloseable {
                     seen = before.next(probe, partition, committed.get(), leaderEpoch, id);
                     id = seen.id();
                 }
-            } else {
+            } else if (Table.idIn(named.get(name)).isPresent()) {
                 // Kafka has dropped the offset, or a late copy of a retirement has.
                 id = Math.max(id, before.id());
+            } else {
+                // An earlier release registered it, and would have left the sighting of the name's last holder.
+                seen = Sighting.ofNoOffset(leaderEpoch);
             }
             // Up to release 0.3.0 a name had no start. Until it commits it has held the topic where that begins.
             boolean startless = id == 0 && keptId.isEmpty() && !Arrays.equals(named.get(name), JOINING);

@@ -3,7 +3,6 @@ package io.kestrel.kafka;
 import io.kestrel.stream.Registry;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,23 +43,29 @@ final class Registrar {
             consumers.recall(latest);
             return false;
         }
-        boolean renamed = !consumersOf(names).equals(consumersOf(latest.names()));
-        if (renamed) {
-            consumers.setRegistryVersion(stream, ++version);
+        List<Registry.Name> next =
+                names.stream().map(name -> dated(name, version + 1)).toList();
+        boolean changed =
+                next.size() < latest.names().size() || next.stream().anyMatch(name -> name.version() > version);
+        if (changed) {
+            consumers.setRegistryVersion(stream, version + 1);
         }
-        if (renamed || hasFallen(names) || (sweep && !(logged && names.equals(latest.names())))) {
-            latest = new Registry(stream, renamed ? version : latest.version(), names);
+        if (changed || (sweep && !(logged && next.equals(latest.names())))) {
+            latest = new Registry(stream, changed ? version + 1 : latest.version(), next);
             logged = latest.version() == 0 || session.keep(latest).equals(Optional.of(latest));
         }
         return !session.isOver();
     }
 
-    private boolean hasFallen(List<Registry.Name> names) {
-        return IntStream.range(0, names.size())
-                .anyMatch(i -> names.get(i).id() < latest.names().get(i).id());
-    }
-
-    private static List<String> consumersOf(List<Registry.Name> names) {
-        return names.stream().map(Registry.Name::consumer).toList();
+    /** A name keeps its version while its cursor only rises. */
+    private Registry.Name dated(Registry.Name name, long newVersion) {
+        long version = latest.names().stream()
+                .filter(old -> old.consumer().equals(name.consumer())
+                        && old.startId() == name.startId()
+                        && old.id() <= name.id())
+                .map(Registry.Name::version)
+                .findFirst()
+                .orElse(newVersion);
+        return new Registry.Name(name.consumer(), name.startId(), name.id(), version);
     }
 }

@@ -137,6 +137,12 @@ class KafkaCursorTest extends KafkaScenario {
 
             assertThat(consumers.cursors(STREAM)).containsExactly(new BusCall.Cursor("risk", 20));
             assertThat(offsetOf("risk")).isEqualTo(startOffset);
+
+            register("late");
+            commitOffset("late", 0);
+            consumers.preserve(STREAM);
+
+            assertThat(offsetOf("late")).isEqualTo(startOffset);
         }
     }
 
@@ -217,6 +223,28 @@ class KafkaCursorTest extends KafkaScenario {
     }
 
     @Test
+    void aNameThatAnEarlierReleaseRetiresAndRegistersAgainStartsAfresh() {
+        publishAndStop(1, 100);
+        register("risk");
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var consumers = new Consumers(brokers, probe);
+                var names = new Table(brokers, settings.names(), probe);
+                var positions = new Table(brokers, settings.positions(), probe)) {
+            commitOffset("risk", probe.offsetOf(settings.partition(STREAM), 51));
+            consumers.preserve(STREAM);
+
+            expireOffsetOf("risk");
+            positions.put(STREAM, "risk", null);
+            names.put(STREAM, "risk", null);
+            names.put(STREAM, "risk", new byte[] {1});
+            consumers.preserve(STREAM);
+        }
+
+        assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 0));
+    }
+
+    @Test
     void aLateCopyOfAnEarlierReleasesRetirementStillRemovesAName() {
         register("risk");
         try (var brokers = new Brokers(settings);
@@ -230,30 +258,6 @@ class KafkaCursorTest extends KafkaScenario {
         }
 
         expectFailure("K14", () -> assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 0)));
-    }
-
-    @Test
-    void aLateDeletionTakesMessagesFromANewTopicButTheirConsumerIsToldAndTheSenderKeepsThem() {
-        Relay.Trap deletion = SharedBrokers.RELAY.holdNext(ApiKeys.DELETE_RECORDS);
-        try (Leader old = leader(1)) {
-            publish(old, 1_000);
-            register("risk");
-            bus.call(new BusCall.Commit(STREAM, "risk", 900), TIMEOUT);
-            deletion.awaitRequest();
-        }
-        recreateTopic();
-        bus.resumeAt(STREAM, HISTORY.block(900, 901), TIMEOUT);
-        Leader next = leader(2);
-        publish(next, 3_000);
-
-        assertThat(deletion.deliver()).isTrue();
-
-        await(() -> next.askConsumedId() == 900, () -> "the sender to keep what follows ID 900");
-        try (var risk = StreamConsumer.open(bus, STREAM, "risk")) {
-            Throwable told = catchThrowable(() -> risk.poll(TIMEOUT));
-            expectFailure("K15", () -> assertThat(told).isNull());
-            assertThat(told).isInstanceOf(RangeUnavailableException.class);
-        }
     }
 
     @Test

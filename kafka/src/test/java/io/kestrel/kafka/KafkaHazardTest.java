@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.client.Chain;
+import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.client.StreamConsumer;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Registry;
@@ -260,23 +262,30 @@ class KafkaHazardTest extends KafkaScenario {
         String names = settings.names().toString();
         String positions = settings.positions().toString();
         bus.call(new BusCall.Register(STREAM, "fast"), TIMEOUT);
-        copy(names);
-        copy(positions);
+        bus.call(new BusCall.Register(STREAM, "reused"), TIMEOUT);
         Leader first = leader(1);
         publish(first, 100);
+        bus.call(new BusCall.Commit(STREAM, "reused", 80), TIMEOUT);
+        await(() -> first.consumers().contains(new BusCall.Cursor("reused", 80)), first.consumers()::toString);
+        List<String> copied = List.of(names, positions, "__consumer_offsets-0");
+        for (String partition : copied) {
+            copy(partition);
+        }
+        bus.call(new BusCall.Retire(STREAM, "reused"), TIMEOUT);
+        bus.call(new BusCall.Register(STREAM, "reused"), TIMEOUT);
         bus.call(new BusCall.Register(STREAM, "gone"), TIMEOUT);
         bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
         bus.call(new BusCall.Commit(STREAM, "risk", 40), TIMEOUT);
         await(
-                () -> requireNonNull(first.registry.get()).names().contains(new Registry.Name("risk", 0, 40)),
+                () -> requireNonNull(first.registry.get()).names().stream().anyMatch(name -> name.id() == 40),
                 () -> "the sweep");
         bus.call(new BusCall.Retire(STREAM, "gone"), TIMEOUT);
-        await(() -> first.consumers().size() == 2, first.consumers()::toString);
+        await(() -> requireNonNull(first.registry.get()).names().size() == 3, () -> "the retirement");
         first.close();
         Registry logged = requireNonNull(first.registry.get());
         bus.call(new BusCall.Register(STREAM, "unseen"), TIMEOUT);
 
-        restartWithCopiesOf(names, positions);
+        restartWithCopiesOf(copied.toArray(String[]::new));
         bus.call(new BusCall.Commit(STREAM, "fast", 100), TIMEOUT);
         Leader next = node(1, 2);
         next.registry.set(logged);
@@ -284,7 +293,10 @@ class KafkaHazardTest extends KafkaScenario {
 
         await(() -> !next.consumers().isEmpty(), () -> "its first look");
         assertThat(next.consumers())
-                .contains(new BusCall.Cursor("fast", 100), new BusCall.Cursor("risk", 40))
+                .contains(
+                        new BusCall.Cursor("fast", 100),
+                        new BusCall.Cursor("risk", 40),
+                        new BusCall.Cursor("reused", 0))
                 .noneMatch(cursor -> cursor.consumer().equals("gone"));
         expectFailure("K16", () -> assertThat(next.consumers()).contains(new BusCall.Cursor("unseen", 0)));
     }
@@ -323,6 +335,30 @@ class KafkaHazardTest extends KafkaScenario {
         assertThat(cursorOf("own")).isEqualTo(80);
         assertThat(cursorOf("stock")).isEqualTo(20);
         assertThat(idBeforeFirstRecordOf("stock")).isEqualTo(20);
+    }
+
+    @Test
+    void aLateDeletionTakesMessagesFromANewTopicButTheirConsumerIsToldAndTheSenderKeepsThem() {
+        Relay.Trap deletion = NETWORK.holdNext(ApiKeys.DELETE_RECORDS);
+        try (Leader old = leader(1)) {
+            publish(old, 1_000);
+            bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+            bus.call(new BusCall.Commit(STREAM, "risk", 900), TIMEOUT);
+            deletion.awaitRequest();
+        }
+        recreateTopic();
+        bus.resumeAt(STREAM, HISTORY.block(900, 901), TIMEOUT);
+        Leader next = leader(2);
+        publish(next, 3_000);
+
+        assertThat(deletion.deliver()).isTrue();
+
+        await(() -> next.askConsumedId() == 900, () -> "the sender to keep what follows ID 900");
+        try (var risk = StreamConsumer.open(bus, STREAM, "risk")) {
+            Throwable told = catchThrowable(() -> risk.poll(TIMEOUT));
+            expectFailure("K15", () -> assertThat(told).isNull());
+            assertThat(told).isInstanceOf(RangeUnavailableException.class);
+        }
     }
 
     @Test
@@ -430,7 +466,7 @@ class KafkaHazardTest extends KafkaScenario {
         Leader next = leader(2);
         publish(next, 200);
 
-        assertThat(next.failures).anyMatch(cause -> cause.contains("has lost producer"));
+        assertThat(producers()).hasSize(2);
         await(() -> next.notes().toString().contains("lacks the right to Alter"), next.notes()::toString);
         next.close();
 
