@@ -55,17 +55,23 @@ public final class Ledgers {
 
     /** How many ledgers a cluster should add to have a database for each replica if it has only one, and enough for a majority. */
     public static int lacking(ClusterConfig config) {
-        long databases = all(config).stream()
-                .map(ledger -> ledger.jdbcUrl().startsWith(PostgresDatabase.PREFIX)
-                        ? ledger.jdbcUrl().split("\\?", -1)[0]
-                        : ledger.name())
-                .distinct()
-                .count();
+        long databases = all(config).stream().map(Ledgers::storageOf).distinct().count();
         int count = databases == 1 ? config.members("oms-1").size() - 1 : 0;
         while (databases > 0 && databases + count <= (all(config).size() + count) / 2) {
             count++;
         }
         return count;
+    }
+
+    /** The trim counts the databases of one PostgreSQL server as one. */
+    private static String storageOf(NodeConfig ledger) {
+        if (!ledger.jdbcUrl().startsWith(PostgresDatabase.PREFIX)) {
+            return ledger.name();
+        }
+        String server = ledger.jdbcUrl().split("\\?", -1)[0].replaceFirst("/[^/]*$", "");
+        return server.matches(".*//(localhost|127\\..*|\\[::1])(:[0-9]+)?")
+                ? ledger.address().host() + " " + server
+                : server;
     }
 
     /** A majority of the stream's ledgers, and two at least, unless its own group has only one copy of its log. */

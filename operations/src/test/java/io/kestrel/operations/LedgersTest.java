@@ -44,7 +44,7 @@ class LedgersTest {
         String file = ClusterFile.write(new Layout().replicas(5).toConfig(HOME), HOME);
         for (int ledger = 1; ledger <= 5; ledger++) {
             String name = "name = \"ledger-" + ledger + "\"";
-            file = file.replace(name, name + "\njdbc_url = 'jdbc:postgresql://db" + ledger % 2 + "/x'");
+            file = file.replace(name, name + "\njdbc_url = 'jdbc:postgresql://db" + ledger % 2 + "/x" + ledger + "'");
         }
 
         assertThat(Ledgers.lacking(ClusterFile.parse(file, FILE))).isEqualTo(2);
