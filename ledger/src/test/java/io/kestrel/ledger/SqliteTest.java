@@ -1,6 +1,7 @@
 package io.kestrel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
@@ -103,6 +104,10 @@ class SqliteTest extends MendingContract {
 
             assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
+            KnownBug.expectFailure(
+                    "L15",
+                    () -> assertThatCode(() -> new LedgerClient(node).audit("trades-2", timeout))
+                            .doesNotThrowAnyException());
             assertThat(new LedgerClient(recovery.node(ledger.member()))
                             .audit("trades-2", timeout)
                             .fault())
