@@ -17,3 +17,4 @@ and `aHigherStreamIdShowsNoTakeOver`.
 
 **Limits.** What the clients hold is the only evidence that outlives the loss. If the account had no report after a lost take-over, or the loss was a forced admission, the first to return stays.
 A later client that was still catching up on reports which its predecessor had is told `superseded`, and must take over again. A client that gives no stream ID is known as an earlier one only if it was the last ousted.
+`SessionsTest.aLostTakeOverStandsThoughNoReportHasFollowedIt` is expected to fail.

@@ -20,7 +20,7 @@ its orders stayed until the hold ended. A model found this by reading, and the s
 silence now counts whenever the kernel is retransmitting them (`TcpInfo`). `TCP_USER_TIMEOUT` would also have closed a live trader with a full window.
 
 **Limit.** A trader that is not read, and whose process is frozen on a live host, is noticed only once it is read again. Its heartbeats would wait behind
-its requests, and reading those without bound is what the pause prevents.
+its requests, and reading those without bound is what the pause prevents. `HeldRequestsTest.theOrdersOfAPausedTraderGoWhenSheFreezes` is expected to fail.
 
 **Test.** `HeldRequestsTest`: the trader stays, across a change of leader too; a dead gateway's orders go; a departed trader's go; a paused trader's go with its host.
 `SharesTest.whileFullDisksHoldRequestsBackOrdersGoOnlyWithTheirGateway` rules out the same fault under full disks.

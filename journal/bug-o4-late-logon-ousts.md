@@ -20,5 +20,6 @@ The second guessed a logon's age from pauses of the loop of over a second. Anoth
 
 **Limit.** The age is counted back from the login's entry in the log, and the ID covers only logins that the gateway had not seen. So a login that it had seen is missed
 if it followed the connection's opening by less than the late login then takes from the gateway to the log, plus a tick of the kernel's on the text ports.
+`SessionsTest.aTakeOverThatWaitsInItsGatewayAndAgainOnItsWayOustsNobody` is expected to fail.
 
 **Cost.** 16 bytes an account, and a second commit or a second connection for a take-over that races with another login.

@@ -128,6 +128,30 @@ class SessionsTest {
         assertThat(resume(carol + 3, 20, 0).outcome).isEqualTo(Outcome.FENCED);
     }
 
+    /** Ann's connection opened 100 ms before Bob's login, which her gateway had seen when it passed hers on. */
+    @Test
+    void aTakeOverThatWaitsInItsGatewayAndAgainOnItsWayOustsNobody() {
+        login(BOB + 1, TAKE_OVER);
+        long nextId = oms.venue().lastReportId() + 1;
+        long inGatewayMs = 500;
+        long onItsWayMs = 1_000;
+        oms.timeMs += inGatewayMs - 100 + onItsWayMs;
+        oms.submit(batch -> Submission.login(batch, 1, ANN + 1, 1, GATEWAY, TAKE_OVER, 0, nextId, 0, inGatewayMs));
+        Report.Kind answer = oms.reports().get(0).kind;
+
+        KnownBug.expectFailure("O4", () -> assertThat(answer).isEqualTo(Report.Kind.LOGIN_REFUSED));
+    }
+
+    @Test
+    void aLostTakeOverStandsThoughNoReportHasFollowedIt() {
+        login(ANN + 1, TAKE_OVER);
+        oms.machine.startGeneration(2);
+        resume(ANN + 2, 0, 0);
+        Report.Kind answer = resume(BOB + 2, 0, 0).kind;
+
+        KnownBug.expectFailure("O12", () -> assertThat(answer).isEqualTo(Report.Kind.LOGGED_IN));
+    }
+
     /** One that has caught up holds the ID of its last report, which may be from before its own login. */
     @Test
     void aHigherStreamIdShowsNoTakeOver() {

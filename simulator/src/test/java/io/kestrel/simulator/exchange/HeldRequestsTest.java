@@ -10,6 +10,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.simulator.KnownBug;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
@@ -71,17 +72,23 @@ class HeldRequestsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theOrdersOfAPausedTraderGoOnlyWithHerHost(boolean dies) {
-        hold(1);
-        for (int order = 0; order < 20_000; order++) {
-            alice.order(1, true, GTC);
-        }
-        hold(2);
+        floodUntilPaused();
         if (dies) {
             floor.desk.cutPower();
         }
         hold(8);
 
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(dies ? 0 : 1);
+    }
+
+    @Test
+    void theOrdersOfAPausedTraderGoWhenSheFreezes() {
+        floodUntilPaused();
+        floor.desk.pause();
+        hold(8);
+        int left = floor.orders(FIRST_ACCOUNT).size();
+
+        KnownBug.expectFailure("O3", () -> assertThat(left).isZero());
     }
 
     @Test
@@ -150,6 +157,14 @@ class HeldRequestsTest {
         assertThat(List.of(one, other))
                 .filteredOn(seat -> seat.end == CloseCause.SUPERSEDED)
                 .hasSize(1);
+    }
+
+    private void floodUntilPaused() {
+        hold(1);
+        for (int order = 0; order < 20_000; order++) {
+            alice.order(1, true, GTC);
+        }
+        hold(2);
     }
 
     private Replica leader() {
