@@ -164,11 +164,11 @@ final class Leader implements Role {
             stepDown.accept("its disk is stuck");
             return;
         }
-        if (nowNs - nextCheckNs >= 0
+        boolean checkDue =
+                nowNs - nextCheckNs >= 0 && agreement.confirmed().index() < Math.max(commandIndex, firstIndex);
+        if ((checkDue || loggedCommitIndex < history.membership.joinedAt())
                 && checkIndex <= history.commitIndex()
-                && !succession.isYielding()
-                && (agreement.confirmed().index() < Math.max(commandIndex, firstIndex)
-                        || loggedCommitIndex < history.membership.joinedAt())) {
+                && !succession.isYielding()) {
             appendCheck();
         }
         boolean roundWanted = !confirmations.isEmpty() && confirmations.getLast().round > round;

@@ -280,8 +280,15 @@ class MembersTest {
 
     @Test
     void onceThatIsCommittedItCountsAlsoAfterRestarts() {
-        Machine next = replaceA();
-        site.world.runFor(World.SECONDS);
+        handOver(b, a, b, c);
+        a.host.crash();
+        change(b, b, c);
+        Machine next = site.new Machine("a2", file("a2", "b1", "c1")).start();
+        invite(b, next);
+        site.world.runFor(3 * World.SECONDS);
+        change(b, next, b, c);
+        // Half of the time between two checks.
+        site.world.runFor(50 * World.MILLIS);
         Stream.of(next, b, c).forEach(machine -> machine.host.crash());
 
         Stream.of(next, c).forEach(Machine::start);
