@@ -13,7 +13,7 @@ Tombstones could not tell that: they are compacted away, and are lost with the s
 
 A reader of a table also went on from its last offset if the table had grown back that far, and missed new rows for up to 30 s. It now starts again on each new connection.
 
-`register-consumer` returns once the leader shows the name, which it does only after logging it, or once the trim margin has passed, as on the built-in bus.
+`register-consumer` returns once the leader shows the name, which it does only after logging it, or once Kafka still has it after the trim margin, as on the built-in bus.
 
 **Open.** A name that the Java client registers by itself has no copy for a quarter of a second, or as long as its stream has no publishing leader. That client talks only to Kafka, and knows
 neither the margin nor whether the cluster runs. For the same reason it believes what Kafka says until the leader is back. Other names go back with a copy of Kafka: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.

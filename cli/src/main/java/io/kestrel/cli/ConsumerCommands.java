@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -90,11 +91,17 @@ final class ConsumerCommands {
                 System.err.println(
                         "waiting up to " + margin.toSeconds() + " s for a leader of " + stream + " to copy the name");
             }
-            Await.until(
+            boolean copied = Await.until(
                     margin,
                     () -> cluster.status().stream(stream).stream()
                             .flatMap(state -> state.consumers().stream())
                             .anyMatch(cursor -> cursor.consumer().equals(name)));
+            if (!copied
+                    && send(cluster, new BusCall.Describe(stream)).consumers().stream()
+                            .noneMatch(cursor -> cursor.consumer().equals(name))) {
+                throw new KestrelException(
+                        name + " has been lost by Kafka, or retired, before a leader copied it. Register it again");
+            }
         }
     }
 
