@@ -46,6 +46,8 @@ Three more models tested that, and found:
 
 The bus remembers 1,024 retirements, and the copy 32. Beyond those a retired consumer can return; it holds the trim, and `status` names it.
 
+**Open.** With a margin over 20 s a commit still fails while `oms-1` has no leader. The last assertion of `aConsumerOpensWhile...` is expected to fail.
+
 **Tests.** In `RecoveredReadersTest`: the two that begin `aBusThatHasLostItsTail`, `aBusWhoseSurvivorMissedARegistrationRecallsIt`,
 `aLostTailTakesNeither...`, `aMemberThatKeptItsDisk...`, `aRetirementThat...`, `aConsumerOpensWhile...`,
 `aBusMemberInDoubtServesNoReaderOnceItsLeaderIsGoneToo` and `aRegistrationIsConfirmedOnceOrderManagementHasItOrTheMarginHasPassed`.

@@ -32,7 +32,7 @@ One that cannot tell holds requests and open subscriptions, and refuses within 5
 A new leader also drops what was prepared by a key that its log revokes, which a model that tested the first fix had used to revoke a trader's key.
 
 **A bug from this fix.** A model that tested it ran `restore --key-file`. The ledgers refused the key, the restore took that for an empty record, and a revocation was forgotten.
-`restore` and `force-admission` now refuse the option (`RestorePlanTest.aCopyOfAStoredPlan...`).
+`restore` and `force-admission` now refuse the option (`RestorePlanTest.aCopyOfAStoredPlan...`). `restart` made the same mistake when it asked what a ledger alone holds, and now fails (`LostGroupTest`).
 
 **What is left.** A process that cannot tell still gives its status and metrics to any key that it does not know to be revoked. Those hold no orders or balances,
 and a good key needs them most when there is no leader. The two cannot be told apart there, so `aReplicaThatIsCutOffTells...NotEvenItsStatus` is expected to fail.

@@ -63,6 +63,13 @@ class LostGroupTest {
             }
             assertGatewayHearsWhileReplicasAreAwaited(local, cluster);
 
+            local.ok("stop ledger-1");
+            local.ok("start ledger-1");
+            local.awaitStatus(
+                    "the ledger", status -> status.node("ledger-1").role().equals("serving"));
+            local.run("restart ledger-1 --key-file " + local.keyFile("admin other"))
+                    .failedWith(1, "cannot tell whether");
+
             local.ok("start oms-1-a");
             // As up does, if the lost group is not the first.
             groups.get(0).change(new OmsChange.Revoke(new Identity(Scope.TRADE, "2", 1)));

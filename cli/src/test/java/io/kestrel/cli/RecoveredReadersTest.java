@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
@@ -216,7 +217,13 @@ class RecoveredReadersTest {
             local.ok("start " + BUS);
 
             try (var consumer = StreamConsumer.open(reader.bus(), CHANGES, "risk")) {
-                assertThat(consumer.poll(TestCluster.PATIENCE)).isNotEmpty();
+                List<Message> messages = consumer.poll(TestCluster.PATIENCE);
+                assertThat(messages).isNotEmpty();
+                KnownBug.expectFailure(
+                        "R15",
+                        () -> assertThatCode(
+                                        () -> consumer.commit(messages.get(0).id()))
+                                .doesNotThrowAnyException());
             }
         }
     }

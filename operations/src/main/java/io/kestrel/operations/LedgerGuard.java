@@ -47,13 +47,16 @@ final class LedgerGuard {
                 .anyMatch(theirs -> theirs.covers(own));
     }
 
-    /** Empty if the ledger offers no rows, as it is down or cannot read its database. */
+    /** Empty if the ledger offers no rows, as it is down or cannot read its database. One that refuses the key may have any. */
     private Optional<Audit> extent(ClusterStatus status, NodeConfig ledger, String stream) {
         try {
             return status.node(ledger.name()).role().equals("serving")
                     ? Optional.of(new LedgerClient(cluster.node(ledger.name())).extent(stream, ANSWER))
                     : Optional.empty();
-        } catch (KestrelException unreadable) {
+        } catch (KestrelException e) {
+            if (String.valueOf(e.getMessage()).contains("revoked")) {
+                throw e;
+            }
             return Optional.empty();
         }
     }
