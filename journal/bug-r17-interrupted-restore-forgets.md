@@ -12,5 +12,5 @@ revocations of every such plan. Running the old folders under a lowered file wou
 
 **A second bug, from that fix.** A model that tested it saved the cluster's file and `generations` between a restore and `up`, traded, lost the machine and restored
 on the copy. The plan had no mark of a start, so generation 2 was used again and a trade's ID got a second content. A stored plan is now taken up only if no data folder has had a leader in that generation,
-and something shows that none elsewhere has: a whole bus with lower fences, one group's unrestored majority, or a majority of every group. The first version took only the last, and
-a second model showed that a restore for lost disks then could not go on. See `RestorePlanTest.aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan`.
+and a majority of every order-management group's is here. Two wrong versions came first, each shown by another model. Asking that of every group stopped a restore for matching's lost disks.
+Taking the bus's fences as proof lost a withdrawal, which order management had paid with the bus down (`aBusThatHasNotSeenAGeneration...`). See `RestorePlanTest.aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan`.

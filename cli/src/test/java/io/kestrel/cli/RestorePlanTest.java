@@ -128,6 +128,20 @@ class RestorePlanTest {
     }
 
     @Test
+    void aBusThatHasNotSeenAGenerationDoesNotProveThatOrderManagementNeverRanInIt() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restore = "restore --from " + dir.resolve("backup");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("down");
+            local.ok(restore);
+
+            new Disks(local, dir).erase("oms-1-a");
+
+            local.run(restore).failedWith(1, "--accept-data-loss");
+        }
+    }
+
+    @Test
     void theFoldersOfAnOldFilesMembersProveNoGenerationOnceTheGroupsHaveGrown() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 3")) {
             Path file = Cluster.fileIn(local.dir());

@@ -29,7 +29,6 @@ final class GenerationSearch {
     private final Map<String, List<NodeConfig>> foldersByGroup = new HashMap<>();
     private long highest;
     private final boolean foldersProve;
-    private long fenced;
     private boolean fenceProves;
 
     /** The order-management and matching nodes must be stopped. */
@@ -53,26 +52,21 @@ final class GenerationSearch {
     }
 
     /**
-     * Whether a generation that was planned has provably not run. The stored plan shows nothing: it may be a copy from before the
-     * start. A group that is already restored is proof only together with all others, since one may have run alone.
+     * Whether a generation that was planned has provably not run. The stored plan may be a copy from before the start, and order
+     * management answers traders with the bus down, so only its own folders show that. Matching does nothing without it.
      */
     boolean provesUnrun(long generation) throws IOException {
-        boolean allHere = true;
-        boolean oneUnrestored = false;
-        for (String group : new Wiring(cluster.config()).groups()) {
-            List<NodeConfig> folders = foldersByGroup.getOrDefault(group, List.of());
-            List<NodeConfig> older = new ArrayList<>();
+        for (List<NodeConfig> folders : foldersByGroup.values()) {
             for (NodeConfig node : folders) {
-                if (ofFolder(cluster, node) < generation) {
-                    older.add(node);
-                } else if (hasHadLeader(node)) {
+                if (ofFolder(cluster, node) >= generation && hasHadLeader(node)) {
                     return false;
                 }
             }
-            allHere &= !folders.isEmpty() && isMajority(folders);
-            oneUnrestored |= !older.isEmpty() && isMajority(older);
         }
-        return allHere || oneUnrestored || (fenceProves && fenced < generation);
+        return new Wiring(cluster.config())
+                .ofKind("oms").stream()
+                        .map(foldersByGroup::get)
+                        .allMatch(folders -> folders != null && isMajority(folders));
     }
 
     private static boolean hasHadLeader(NodeConfig node) throws IOException {
@@ -125,7 +119,6 @@ final class GenerationSearch {
     /** The newest generation that has fenced the bus, or 0 if the bus is new. It is proof only if the bus cannot have lost its tail. */
     void onFence(long generation, boolean busWhole) {
         highest = Math.max(highest, generation);
-        fenced = Math.max(fenced, generation);
         fenceProves |= generation > 0 && busWhole;
     }
 

@@ -132,11 +132,7 @@ public final class Planner {
             } catch (KestrelException outdated) {
                 return Optional.empty();
             }
-            GenerationSearch generations = new GenerationSearch(cluster, backup);
-            for (Plan.Tail tail : begun.get().busTails()) {
-                askFence(tail.stream(), generations);
-            }
-            if (!generations.provesUnrun(begun.get().generation())) {
+            if (!new GenerationSearch(cluster, backup).provesUnrun(begun.get().generation())) {
                 return Optional.empty();
             }
             report.accept(
