@@ -11,11 +11,12 @@ setting, and for registering and retiring consumers.
 - *A condition, under rules 4.* A change carries the audit trail's next number, which its sender read first. The group remembers its last 4,096 changes
   (`RecentChanges`). Among those since that number, the same call gives its first answer again, and another value of the same setting refuses the call. If
   some are forgotten, it is refused too. The bus does the like for consumers (`Registrations`).
-- *For calls without one, in the node* (`LateCopies`). Such a setting closes its link if another link has sent one of its kind since this link began to watch. So does any command on a link
+- *For calls without one, in the node* (`LateCopies`). Such a setting closes its link if another link has sent the same setting since this link began to watch. So does any command on a link
   that has outlived the node's lead. A caller that still waits comes again; one that has finished does not. A repeat on a sound link is not logged, since its original is answered there.
   This also covers the bus's copy of its consumers, and every setting and FIX save until rules 4 start.
 
 **Wrong first.** The node closed a link that had been silent for a second. That missed a copy which was less late, and a call that took over a second to arrive never got through.
+It then closed a link for any setting of the same kind. A model that tested this kept an old client's `limits` out for 30 s with a job that set other accounts' limits.
 
 | Other options | Why not |
 | --- | --- |

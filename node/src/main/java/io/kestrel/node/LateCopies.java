@@ -4,7 +4,6 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsChange;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import java.util.HashSet;
@@ -22,23 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class LateCopies {
     private static final int RULES_WITH_CONDITIONS = 4;
 
-    private static final Set<Class<?>> OVERWRITING = Set.of(
-            OmsChange.SetTrading.class,
-            OmsChange.StopAccount.class,
-            OmsChange.SetLimits.class,
-            OmsChange.SetCapacity.class,
-            OmsChange.SetSupplyCap.class,
-            OmsChange.ClearAlarm.class);
-
-    /** A command of one {@code kind}, which may undo one of the {@code rival} kind. */
-    private record Setting(String kind, String rival, boolean hasCondition) {
-        Setting(String kind, boolean hasCondition) {
-            this(kind, kind, hasCondition);
+    /** A command that sets {@code name}, which may undo one that set {@code rival}. */
+    private record Setting(String name, String rival, boolean hasCondition) {
+        Setting(String name, boolean hasCondition) {
+            this(name, name, hasCondition);
         }
     }
 
     private static final class Watcher {
-        /** The kinds of setting that other links have sent since this one began to watch. */
+        /** The settings that other links have sent since this one began to watch. */
         final Set<String> setByOthers = new HashSet<>();
 
         long lastCommand = Long.MIN_VALUE;
@@ -82,7 +73,7 @@ final class LateCopies {
         if (setting != null) {
             watchers.values().stream()
                     .filter(other -> !other.equals(watcher))
-                    .forEach(other -> other.setByOthers.add(setting.kind));
+                    .forEach(other -> other.setByOthers.add(setting.name));
         }
         return true;
     }
@@ -126,17 +117,20 @@ final class LateCopies {
                 && sender == Scope.ADMIN
                 && BusCall.CODEC.decode(command) instanceof BusCall.Registration change) {
             boolean hasCondition = change.nextNumber() != 0;
+            String cursor = change.consumer() + " of " + change.stream();
             return change instanceof BusCall.Retire
-                    ? new Setting("retire", "register", hasCondition)
-                    : new Setting("register", "retire", hasCondition);
+                    ? new Setting("retire " + cursor, "register " + cursor, hasCondition)
+                    : new Setting("register " + cursor, "retire " + cursor, hasCondition);
         }
         return null;
     }
 
     private @Nullable Setting settingOf(OmsCall call) {
-        if (call instanceof OmsCall.Admin admin
-                && OVERWRITING.contains(admin.change().getClass())) {
-            return new Setting(admin.change().getClass().getName(), admin.nextAuditNumber() != 0);
+        if (call instanceof OmsCall.Admin admin) {
+            return admin.change()
+                    .setting()
+                    .map(name -> new Setting(name, admin.nextAuditNumber() != 0))
+                    .orElse(null);
         } else if (call instanceof OmsCall.KeepConsumers keep) {
             return new Setting("consumers of bus " + keep.busGroup(), false);
         } else if (call instanceof OmsCall.StoreNotes save && !checksConditions()) {

@@ -107,21 +107,8 @@ final class RecentChanges {
         return Fingerprint.of(CHANGE.encode(change, FINGERPRINT_VERSION)).low();
     }
 
-    /** The same for changes that overwrite each other. Any other change only adds, and is a setting of its own. */
+    /** A change that only adds is a setting of its own. */
     private static long settingOf(OmsChange change) {
-        if (change instanceof OmsChange.SetTrading trading) {
-            return Fingerprint.of("trading " + trading.instrument()).low();
-        } else if (change instanceof OmsChange.StopAccount stop) {
-            return Fingerprint.of("stop " + stop.account()).low();
-        } else if (change instanceof OmsChange.SetLimits limits) {
-            return Fingerprint.of("limits " + limits.account()).low();
-        } else if (change instanceof OmsChange.SetCapacity capacity) {
-            return Fingerprint.of("capacity " + capacity.table().label()).low();
-        } else if (change instanceof OmsChange.SetSupplyCap) {
-            return Fingerprint.of("supply cap").low();
-        } else if (change instanceof OmsChange.ClearAlarm) {
-            return Fingerprint.of("alarms").low();
-        }
-        return valueOf(change);
+        return change.setting().map(name -> Fingerprint.of(name).low()).orElseGet(() -> valueOf(change));
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What an operator may change in an order-management group, sent inside {@link OmsCall.Admin}. Each is idempotent, and
@@ -98,4 +99,20 @@ public sealed interface OmsChange {
     /** Ends the group's alarms, unless more results have contradicted its orders than the operator saw. */
     @Tag(12)
     record ClearAlarm(long strayResults) implements OmsChange {}
+
+    /** The same for changes that overwrite each other, and empty for one that only adds. Machines store its fingerprint. */
+    default Optional<String> setting() {
+        if (this instanceof SetTrading trading) {
+            return Optional.of("trading " + trading.instrument());
+        } else if (this instanceof StopAccount stop) {
+            return Optional.of("stop " + stop.account());
+        } else if (this instanceof SetLimits limits) {
+            return Optional.of("limits " + limits.account());
+        } else if (this instanceof SetCapacity capacity) {
+            return Optional.of("capacity " + capacity.table().label());
+        } else if (this instanceof SetSupplyCap) {
+            return Optional.of("supply cap");
+        }
+        return this instanceof ClearAlarm ? Optional.of("alarms") : Optional.empty();
+    }
 }

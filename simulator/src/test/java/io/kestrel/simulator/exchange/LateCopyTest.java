@@ -23,6 +23,15 @@ class LateCopyTest {
     private final TradingFloor floor = new TradingFloor();
     private final Operator operator = floor.exchange.operator();
     private final Replica first = floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
+    private final List<Caller> callers = new ArrayList<>();
+    private final Host other = floor.world.addHost("other", (platform, disk, scratchpad) -> {
+        Caller caller = new Caller(platform, List.of(first.member()), Operator.KEY);
+        callers.add(caller);
+        platform.add(nowNs -> {
+            caller.poll(nowNs);
+            return false;
+        });
+    });
 
     @Test
     void theSameLeaderIgnoresIt() {
@@ -53,37 +62,30 @@ class LateCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneThatIsOnlyJustLateTakesEffectOnlyIfItsCallerStillWaits(boolean waits) {
-        List<Caller> callers = new ArrayList<>();
-        Host other = floor.world.addHost("other", (platform, disk, scratchpad) -> {
-            Caller caller = new Caller(platform, List.of(first.member()), Operator.KEY);
-            callers.add(caller);
-            platform.add(nowNs -> {
-                caller.poll(nowNs);
-                return false;
-            });
-        });
-        other.start();
-        floor.world.runFor(World.SECONDS);
-        floor.world.network().linksOf(other).forEach(link -> link.stall(250 * World.MILLIS));
-        OmsCall resume = new OmsCall.Admin(Operator.KEY.identity(), new OmsChange.SetTrading(0, TradingState.OPEN));
-        long call = callers.get(0).call(false, OmsCall.CODEC.encode(resume), new Caller.Answer() {
-            @Override
-            public void onReply(DirectBuffer body) {}
-
-            @Override
-            public void onRejected(String cause) {
-                throw new AssertionError(cause);
-            }
-        });
+        Caller slow = slowCaller();
+        long call = send(slow, new OmsChange.SetTrading(0, TradingState.OPEN));
         floor.world.runFor(20 * World.MILLIS);
         if (!waits) {
-            callers.get(0).cancel(call);
+            slow.cancel(call);
         }
         set(TradingState.HALTED);
         floor.world.runFor(2 * World.SECONDS);
 
         assertThat(state()).isEqualTo(waits ? TradingState.OPEN : TradingState.HALTED);
-        assertThat(callers.get(0).unanswered()).isZero();
+        assertThat(slow.unanswered()).isZero();
+    }
+
+    @Test
+    void aChangeOfAnotherAccountDoesNotSendItBack() {
+        Caller slow = slowCaller();
+        List<SimLink> links = List.copyOf(floor.world.network().linksOf(other));
+        send(slow, new OmsChange.SetLimits(1, 10, 10));
+
+        floor.change(1, new OmsChange.SetLimits(2, 20, 20));
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(slow.unanswered()).isZero();
+        assertThat(floor.world.network().linksOf(other)).containsAll(links);
     }
 
     /** As a long call on a slow link does. */
@@ -105,6 +107,26 @@ class LateCopyTest {
         set(TradingState.HALTED);
 
         assertThat(venue().nextAuditNumber()).isEqualTo(before + 1);
+    }
+
+    private Caller slowCaller() {
+        other.start();
+        floor.world.runFor(World.SECONDS);
+        floor.world.network().linksOf(other).forEach(link -> link.stall(250 * World.MILLIS));
+        return callers.get(0);
+    }
+
+    private static long send(Caller caller, OmsChange change) {
+        OmsCall call = new OmsCall.Admin(Operator.KEY.identity(), change);
+        return caller.call(false, OmsCall.CODEC.encode(call), new Caller.Answer() {
+            @Override
+            public void onReply(DirectBuffer body) {}
+
+            @Override
+            public void onRejected(String cause) {
+                throw new AssertionError(cause);
+            }
+        });
     }
 
     private void handOver(Replica from, Replica to) {
