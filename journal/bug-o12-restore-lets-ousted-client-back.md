@@ -18,3 +18,6 @@ and `aHigherStreamIdShowsNoTakeOver`.
 **Limits.** What the clients hold is the only evidence that outlives the loss. If the account had no report after a lost take-over, or the loss was a forced admission, the first to return stays.
 A later client that was still catching up on reports which its predecessor had is told `superseded`, and must take over again. A client that gives no stream ID is known as an earlier one only if it was the last ousted.
 `SessionsTest.aLostTakeOverStandsThoughNoReportHasFollowedIt` is expected to fail.
+
+A model that tested this fix found one more open case. A successor that had just caught up, and had no heartbeat yet, holds a stream ID from before the ousted client's last login.
+After the restore it is refused as superseded, even if it returns alone. Giving a client its login's ID as soon as it has caught up has not been tried.

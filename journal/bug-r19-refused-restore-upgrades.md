@@ -9,3 +9,6 @@ After that, 0.3.0's order management and bus stopped at every start.
 0.3.0 then came up on the same folders, and `verify` passed. Folders of 0.1.0 are still upgraded, since this release's nodes cannot run its rules.
 
 **Test.** `UpgradeTest.itsBackupRestores`.
+
+**Open.** A model that tested this fix interrupted a restore on the folders of 0.3.0 once it had started the bus. The second run stops only the nodes that it has started itself,
+so the bus ran on with the old rules until a restart. It was shown once. No fix has been tried, and it has no test yet.
