@@ -28,10 +28,6 @@ public sealed interface BusCall {
 
     /** Registers or retires a consumer. */
     sealed interface Registration extends BusCall {
-        String stream();
-
-        String consumer();
-
         /** See {@link #after}. Zero is not checked. */
         long nextNumber();
 
