@@ -3,7 +3,9 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Generations;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,6 +61,10 @@ class LateGenerationTest extends SharedVenue {
         String kept;
         try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 7, "")) {
             fix.send("D", "11=kept 55=I2 54=1 40=2 38=1 44=1");
+            // The first session on a restored venue is told so, and the other test may have restored this one.
+            if (isRestored()) {
+                fix.expect("35=B");
+            }
             kept = fix.expect("150=0").get(37);
         }
         venue.processes.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
@@ -74,6 +80,12 @@ class LateGenerationTest extends SharedVenue {
             }
         }
         assertThat(ids).doesNotHaveDuplicates();
+    }
+
+    private boolean isRestored() throws IOException {
+        try (Cluster current = venue.processes.open()) {
+            return current.config().generation() > 1;
+        }
     }
 
     private void restore(Path backup, String options) {

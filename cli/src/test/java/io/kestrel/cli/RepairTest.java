@@ -312,7 +312,9 @@ class RepairTest {
                         TestCluster.PATIENCE,
                         () -> cluster.status().node(survivor).note().contains("most members have lost data")))
                 .isTrue();
-        new Survivor(cluster, survivor, scene::note).admit();
+        try (Cluster recovering = cluster.reopenForRecovery()) {
+            new Survivor(recovering, survivor, scene::note).admit();
+        }
         assertThat(Await.until(
                         TestCluster.PATIENCE,
                         () -> cluster.status().group(group).stream().allMatch(ClusterStatus.NodeState::isHealthy)))
