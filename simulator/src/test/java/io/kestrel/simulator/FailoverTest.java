@@ -311,6 +311,11 @@ class FailoverTest {
         assertThat(scenario.statusOf(leader).members()).hasSize(4);
         assertThat(leader.hasRole("leader")).isFalse();
         assertThat(growth).isNotCompleted();
+        peers.forEach(peer -> peer.host().resume());
+        scenario.waitSeconds(2);
+        // The audit expects every replica to be a member.
+        scenario.resize(four, scenario.group("matching-1").replicas());
+        scenario.healAndAudit();
     }
 
     @Test
