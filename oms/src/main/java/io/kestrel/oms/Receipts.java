@@ -74,7 +74,7 @@ final class Receipts {
             if (unanswered > 0) {
                 done += answerRun();
             } else if (messages.nextMessage(message)) {
-                begin(Receipt.CODEC.read(message));
+                begin(Receipt.read(message));
             }
         }
     }

@@ -140,7 +140,7 @@ public final class StreamCsv {
     }
 
     private void receipt(StringBuilder row) {
-        Receipt receipt = Receipt.CODEC.read(message);
+        Receipt receipt = Receipt.read(message);
         row.append(receipt.omsGroup());
         field(row, receipt.firstSequence());
         field(row, receipt.count());

@@ -16,12 +16,17 @@ public record Receipt(
         this(omsGroup, firstSequence, count, 0);
     }
 
+    /** Reads what {@link #CODEC} wrote. The codec's own reader makes some 400 bytes of garbage for two versions. */
+    public static Receipt read(Reader message) {
+        return new Receipt(message.count(), message.varint(), message.count(), message.addedVarint());
+    }
+
     /** The last sequence that a block of receipts confirms, or zero. */
     public static long lastSequenceIn(Block receipts) {
         Reader message = new Reader();
         long last = 0;
         for (Reader messages = new Reader().wrap(receipts.messages()); messages.nextMessage(message); ) {
-            Receipt receipt = CODEC.read(message);
+            Receipt receipt = read(message);
             last = receipt.firstSequence + receipt.count - 1;
         }
         return last;
