@@ -17,6 +17,7 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import java.io.ByteArrayInputStream;
@@ -60,6 +61,8 @@ class SqliteTest extends MendingContract {
                         new NodeConfig("oms-2-a", "oms-2", ledger.address(), folder)));
         Duration timeout = Duration.ofSeconds(30);
         Identity revoked = new Identity(Scope.ADMIN, "left", 1);
+        // Only order management has told of this one. The record lacks it.
+        Identity learnt = new Identity(Scope.READ, "leaked", 1);
         try (Tables tables = new Tables(Database.of(ledger), CLUSTER)) {
             tables.in(
                     "changes-2",
@@ -72,10 +75,12 @@ class SqliteTest extends MendingContract {
                 var operator = new Connections(keys.issue(new Identity(Scope.READ, "reader", 1)), Tls.NONE);
                 var publisher = new Connections(keys.issue(new Identity(Scope.PUBLISH, "sender", 1)), Tls.NONE);
                 var recovery = new Connections(keys.issue(Identity.RECOVERY), Tls.NONE);
+                var leaked = new Connections(keys.issue(learnt), Tls.NONE);
                 var former = new Connections(keys.issue(revoked), Tls.NONE);
                 var trader = new Connections(keys.issue(new Identity(Scope.TRADE, "1", 1)), Tls.NONE)) {
             var heard = new AtomicBoolean(true);
-            var revocations = new Ledger.Revocations(key -> heard.get() && key.equals(revoked), heard::get);
+            var revocations = new Ledger.Revocations(
+                    key -> key.equals(learnt) || (heard.get() && key.equals(revoked)), heard::get);
             loop.call(() ->
                     new Ledger(loop, config, "ledger-a", new GeneratedBus(5_000, 0), operator::node, revocations));
             NodeClient node = operator.node(ledger.member());
@@ -95,13 +100,14 @@ class SqliteTest extends MendingContract {
             assertThatThrownBy(() -> new LedgerClient(node).read("trades-3", 0)).hasMessageContaining("has only");
             assertThatThrownBy(() -> new LedgerClient(publisher.node(ledger.member())).read(TRADES, 0))
                     .hasMessageContaining("needs a read or admin key");
-            assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
-                    .hasMessageContaining("revoked");
+            assertRefusedAsRevoked(former.node(ledger.member()));
+            assertRefusedAsRevoked(leaked.node(ledger.member()));
             assertThatThrownBy(() -> trader.node(ledger.member()).status(timeout))
                     .isInstanceOf(KestrelException.class);
 
             heard.set(false);
 
+            assertRefusedAsRevoked(leaked.node(ledger.member()));
             assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
             KnownBug.expectFailure(
@@ -113,6 +119,13 @@ class SqliteTest extends MendingContract {
                             .fault())
                     .isEmpty();
         }
+    }
+
+    /** A ledger that cannot tell says "revoked" too, in other words. */
+    private static void assertRefusedAsRevoked(NodeClient ledger) {
+        assertThatThrownBy(() -> new LedgerClient(ledger).read(TRADES, 0))
+                .hasMessageContaining(NodeMessage.Rejected.REVOKED.cause())
+                .hasMessageNotContaining("cannot tell");
     }
 
     @Test
