@@ -39,6 +39,7 @@ class LedgerTest {
             ClusterStatus alone = awaitPosted(local, "ledger-1", 1);
             assertThat(alone.node("ledger-1").note()).contains("cannot trim until 2 separate databases hold it");
             assertThat(alone.stream(TRADES).orElseThrow().consumedId()).isZero();
+            local.ok("restart ledger-1");
 
             assertThat(local.ok("up")).anyMatch(line -> line.startsWith("added ledger-3"));
             local.ok("stop ledger-3");

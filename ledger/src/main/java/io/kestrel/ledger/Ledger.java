@@ -108,6 +108,15 @@ public final class Ledger {
                 name, "serving", 0, "", String.join("; ", troubles), List.of(), 0, 0, 0, 0, 0, List.of(), cursors);
     }
 
+    /** Whether a ledger with this note has caught up and posts, and is unready only because the cluster has too few databases. */
+    public static boolean onlyLacksCompany(String note) {
+        return note.matches("(?s)([\\w-]+: " + shortageOf("[0-9]+") + "(; )?)+(" + NOTICE + ".*)?");
+    }
+
+    private static String shortageOf(String needed) {
+        return "the bus cannot trim until " + needed + " separate databases hold it; run 'kestrel add-ledger'";
+    }
+
     public void measure(Readings out) {
         port.measure(out);
         out.add(Metric.ALARM, "database_log_growing", !hazard.isEmpty());
@@ -179,9 +188,8 @@ public final class Ledger {
                 .toList();
         int needed = Ledgers.copiesNeeded(config, posting.stream);
         long storages = copies.stream().map(Holdings.Copy::storage).distinct().count();
-        String shortage = storages + ledgers.size() - copies.size() >= needed
-                ? ""
-                : "the bus cannot trim until " + needed + " separate databases hold it; run 'kestrel add-ledger'";
+        String shortage =
+                storages + ledgers.size() - copies.size() >= needed ? "" : shortageOf(Integer.toString(needed));
         long ownId = posting.copy(name).map(Holdings.Copy::lastId).orElse(0L);
         long safeId = TrimRelease.safeId(copies, needed);
         worker.call(

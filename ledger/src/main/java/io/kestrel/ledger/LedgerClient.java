@@ -3,6 +3,7 @@ package io.kestrel.ledger;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import java.time.Duration;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /** Asks one running ledger, from any thread. Needs a read, admin or node key. */
@@ -32,6 +33,13 @@ public final class LedgerClient implements RecordSource {
     /** Only the cursor and the gaps, which needs no row to be read. */
     public Audit extent(String stream, Duration timeout) {
         return Audit.CODEC.decode(ask(new LedgerCall.GetAudit(stream, true), timeout));
+    }
+
+    /** The name under which the trim counts this ledger's database. Empty while it cannot reach that. */
+    public Optional<String> storage() {
+        return holdings(READ_TIMEOUT).copies().stream()
+                .map(Holdings.Copy::storage)
+                .findFirst();
     }
 
     Holdings holdings(Duration timeout) {

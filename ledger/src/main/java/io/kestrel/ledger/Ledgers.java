@@ -5,7 +5,9 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Which ledgers keep which streams, and how many copies make a message safe. */
 public final class Ledgers {
@@ -53,14 +55,41 @@ public final class Ledgers {
         return consumer.equals(SHARED_CURSOR) || consumer.matches(NUMBERED) || consumer.startsWith(NAMED);
     }
 
-    /** How many ledgers a cluster should add to have a database for each replica if it has only one, and enough for a majority. */
-    public static int lacking(ClusterConfig config) {
-        long databases = all(config).stream().map(Ledgers::storageOf).distinct().count();
-        int count = databases == 1 ? config.members("oms-1").size() - 1 : 0;
-        while (databases > 0 && databases + count <= (all(config).size() + count) / 2) {
+    /** Whether, by its file, a cluster has too few databases to trim even while all its ledgers run. */
+    public static boolean cannotTrim(ClusterConfig config) {
+        long databases = databases(config, Map.of());
+        return databases > 0
+                && databases
+                        < copiesNeeded(
+                                config.members("oms-1").size(), all(config).size());
+    }
+
+    /**
+     * How many ledgers a cluster should add to have a database for each replica if it has only one, and enough for a majority.
+     * Where a replica may be lost, so may a database.
+     *
+     * @param said what running ledgers, by name, call their storage. Only that shows two spellings to be one server
+     */
+    public static int lacking(ClusterConfig config, Map<String, String> said) {
+        int replicas = config.members("oms-1").size();
+        int spare = replicas == 1 ? 0 : 1;
+        long databases = databases(config, said);
+        int count = databases == 1 ? replicas - 1 : 0;
+        while (databases > 0
+                && databases + count - spare
+                        < copiesNeeded(replicas, all(config).size() + count)) {
             count++;
         }
         return count;
+    }
+
+    private static long databases(ClusterConfig config, Map<String, String> said) {
+        Map<String, String> bySpelling = new HashMap<>();
+        for (NodeConfig ledger : all(config)) {
+            String spelling = storageOf(ledger);
+            bySpelling.put(spelling, said.getOrDefault(ledger.name(), bySpelling.getOrDefault(spelling, spelling)));
+        }
+        return bySpelling.values().stream().distinct().count();
     }
 
     /** The trim counts the databases of one PostgreSQL server as one. */
@@ -76,8 +105,11 @@ public final class Ledgers {
 
     /** A majority of the stream's ledgers, and two at least, unless its own group has only one copy of its log. */
     static int copiesNeeded(ClusterConfig config, String stream) {
-        return Math.max(
-                replicas(config, stream) == 1 ? 1 : 2, posting(config, stream).size() / 2 + 1);
+        return copiesNeeded(replicas(config, stream), posting(config, stream).size());
+    }
+
+    private static int copiesNeeded(int replicas, int ledgers) {
+        return Math.max(replicas == 1 ? 1 : 2, ledgers / 2 + 1);
     }
 
     private static int replicas(ClusterConfig config, String stream) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.FileDisk;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -166,6 +168,18 @@ public final class Maintenance {
 
     /** Returns when the node serves, or follows and holds all that its group had committed at the call. */
     public void awaitReady(String name, Duration timeout) throws IOException {
+        await(name, timeout, NodeState::isHealthy);
+        progress.accept(name + " is ready");
+    }
+
+    /** No waiting gives a cluster more databases, and the next ledger's restart may be what does. */
+    void awaitReady(String name) throws IOException {
+        await(name, CATCH_UP, node -> node.isHealthy() || Ledger.onlyLacksCompany(node.note()));
+        NodeState now = cluster.status().node(name);
+        progress.accept(Ledger.onlyLacksCompany(now.note()) ? now.summary() : name + " is ready");
+    }
+
+    private void await(String name, Duration timeout, Predicate<NodeState> serves) throws IOException {
         NodeProcess process = cluster.process(name);
         NodeConfig node = process.node();
         boolean runsHere = process.isRunning();
@@ -179,7 +193,7 @@ public final class Maintenance {
             ClusterStatus status = cluster.status();
             NodeStatus replica = status.node(name).replica();
             return replica == null
-                    ? status.node(name).isHealthy()
+                    ? serves.test(status.node(name))
                     : replica.appliedIndex() >= committed
                             && status.keepingUp(node.group()).contains(name);
         });
@@ -187,11 +201,6 @@ public final class Maintenance {
             throw new KestrelException("after " + timeout.toSeconds() + " s, "
                     + cluster.status().node(name).summary());
         }
-        progress.accept(name + " is ready");
-    }
-
-    void awaitReady(String name) throws IOException {
-        awaitReady(name, CATCH_UP);
     }
 
     private void takeOut(NodeProcess process) throws IOException {

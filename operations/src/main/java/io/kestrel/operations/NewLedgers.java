@@ -1,14 +1,18 @@
 package io.kestrel.operations;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.platform.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Adds ledgers to a cluster's file. Each copies the record from the others when it starts. */
@@ -18,7 +22,7 @@ public final class NewLedgers {
     /** Gives a cluster that runs wholly on this machine the ledgers that it lacks, as one from 0.1.0 does. */
     public static List<NodeConfig> addIfLocal(Cluster cluster) throws IOException {
         ClusterConfig config = cluster.config();
-        return Ledgers.lacking(config) > 0
+        return Ledgers.cannotTrim(config)
                         && cluster.localProcesses().size() == config.nodes().size()
                         && (!config.usesTls()
                                 || cluster.secrets().certificates().canIssue())
@@ -35,7 +39,7 @@ public final class NewLedgers {
     public static List<NodeConfig> add(Cluster cluster, List<String> hosts, int firstPort) throws IOException {
         ClusterConfig config = cluster.config();
         List<NodeConfig> models = unaccompaniedMembers(config);
-        int count = hosts.isEmpty() ? Ledgers.lacking(config) : hosts.size();
+        int count = hosts.isEmpty() ? Ledgers.lacking(config, storages(cluster)) : hosts.size();
         if (count == 0) {
             throw new IllegalArgumentException("the cluster has "
                     + Ledgers.all(config).size() + " ledgers and needs no more; to add some anyway, give --hosts");
@@ -60,6 +64,22 @@ public final class NewLedgers {
         }
         Growth.write(cluster, ledgers, Files.readString(cluster.file()));
         return ledgers;
+    }
+
+    private static Map<String, String> storages(Cluster cluster) {
+        Map<String, String> said = new HashMap<>();
+        for (NodeConfig ledger : Ledgers.all(cluster.config())) {
+            try {
+                if (!ledger.jdbcUrl().isEmpty()) {
+                    new LedgerClient(cluster.node(ledger.name()))
+                            .storage()
+                            .ifPresent(storage -> said.put(ledger.name(), storage));
+                }
+            } catch (KestrelException ignored) {
+                // It counts by its URL.
+            }
+        }
+        return said;
     }
 
     /** Another local cluster may have been given the ports that follow this one's. */

@@ -9,6 +9,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.protocol.BusCall;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,9 +35,9 @@ class LedgersTest {
         String own = ClusterFile.write(new Layout().toConfig(HOME), HOME);
         String shared = own.replace("group = \"ledger\"", "group = \"ledger\"\njdbc_url = 'jdbc:postgresql://db/x'");
 
-        assertThat(Ledgers.lacking(ClusterFile.parse(own, FILE))).isZero();
-        assertThat(Ledgers.lacking(ClusterFile.parse(shared, FILE))).isEqualTo(2);
-        assertThat(Ledgers.lacking(new Layout().replicas(1).toConfig(HOME))).isZero();
+        assertThat(lacking(ClusterFile.parse(own, FILE))).isZero();
+        assertThat(lacking(ClusterFile.parse(shared, FILE))).isEqualTo(4);
+        assertThat(lacking(new Layout().replicas(1).toConfig(HOME))).isZero();
     }
 
     @Test
@@ -47,7 +48,51 @@ class LedgersTest {
             file = file.replace(name, name + "\njdbc_url = 'jdbc:postgresql://db" + ledger % 2 + "/x" + ledger + "'");
         }
 
-        assertThat(Ledgers.lacking(ClusterFile.parse(file, FILE))).isEqualTo(2);
+        assertThat(lacking(ClusterFile.parse(file, FILE))).isEqualTo(4);
+    }
+
+    @Test
+    void anExactMajorityOfDatabasesLacksEnoughToLoseOne() {
+        String three = ClusterFile.write(new Layout().toConfig(HOME), HOME);
+
+        assertThat(lacking(ClusterFile.parse(ClusterEdits.withoutNode(three, "ledger-3"), FILE)))
+                .isEqualTo(1);
+        assertThat(lacking(onServers("a", "a", "b"))).isEqualTo(2);
+        assertThat(lacking(onServers("a", "a", "b", "c", "d"))).isZero();
+    }
+
+    @Test
+    void onlyAClusterWithoutAMajorityOfDatabasesCannotTrim() {
+        assertThat(Ledgers.cannotTrim(onServers("a"))).isFalse();
+        assertThat(Ledgers.cannotTrim(onServers("a", "a", "b"))).isFalse();
+        assertThat(Ledgers.cannotTrim(onServers("a", "a", "a"))).isTrue();
+        assertThat(Ledgers.cannotTrim(onServers("a", "a", "a", "b", "b"))).isTrue();
+    }
+
+    @Test
+    void twoSpellingsAreOneServerIfTheirLedgersSaySo() {
+        ClusterConfig config = onServers("db", "10.0.0.1:5432", "other");
+
+        assertThat(Ledgers.lacking(config, Map.of("ledger-1", "x", "ledger-2", "y")))
+                .isZero();
+        assertThat(Ledgers.lacking(config, Map.of("ledger-1", "x", "ledger-2", "x")))
+                .isEqualTo(2);
+        assertThat(Ledgers.lacking(onServers("db", "db", "other"), Map.of("ledger-1", "x")))
+                .isEqualTo(2);
+    }
+
+    private static int lacking(ClusterConfig config) {
+        return Ledgers.lacking(config, Map.of());
+    }
+
+    private static ClusterConfig onServers(String... servers) {
+        String file = ClusterFile.write(new Layout().replicas(servers.length).toConfig(HOME), HOME);
+        for (int ledger = 1; ledger <= servers.length; ledger++) {
+            String name = "name = \"ledger-" + ledger + "\"";
+            file = file.replace(
+                    name, name + "\njdbc_url = 'jdbc:postgresql://" + servers[ledger - 1] + "/x" + ledger + "'");
+        }
+        return ClusterFile.parse(file, FILE);
     }
 
     @Test
