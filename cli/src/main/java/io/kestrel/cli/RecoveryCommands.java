@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.operations.recovery.AskedNodes;
 import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.BackupTaker;
 import io.kestrel.operations.recovery.BusRepair;
@@ -162,6 +163,7 @@ final class RecoveryCommands {
                         "some nodes are on other hosts: run this once with --write-plan, and then on each host with --plan");
             }
             var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder);
+            new AskedNodes(cluster).awaitEarlierOnes();
             boolean startsNodes = planOut == null && !busLost;
             if (startsNodes) {
                 planner.startWitnesses();
@@ -172,6 +174,9 @@ final class RecoveryCommands {
                     : busLost ? planner.withoutTheBus(choices) : planner.withTheBus(choices);
             if (startsNodes) {
                 planner.stopLedgers();
+            }
+            if (begun.isPresent() && missingFolder != null) {
+                planner.saveMissing(plan, missingFolder);
             }
             return plan;
         }

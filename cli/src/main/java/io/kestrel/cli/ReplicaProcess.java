@@ -6,6 +6,7 @@ import io.kestrel.monitoring.Endpoints;
 import io.kestrel.node.Node;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.operations.StateMemory;
+import io.kestrel.operations.recovery.AskedNodes;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
@@ -32,9 +33,15 @@ final class ReplicaProcess {
             start.probes().add(start.loop(), node::measure);
             Lingering.start(start, node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> retire(start.loop(), node), "retire"));
+            if (Boolean.getBoolean(NodeProcess.ONLY_ASKED)) {
+                AskedNodes.endWithTheCommand(
+                        start.node(),
+                        () -> start.loop().call(() -> node.machine().rules()));
+            }
+            KeyInquiry inquiry = new KeyInquiry(start);
             start.serve(caller -> node.refuses(caller)
                     ? Endpoints.REVOKED
-                    : node.awaitsRevocations() ? "this node has yet to learn whether the key is revoked" : "");
+                    : node.awaitsRevocations() ? inquiry.objectionTo(caller) : "");
         }
     }
 

@@ -114,6 +114,14 @@ class MonitoringTest {
                     .anyMatch(line -> line.matches("ledger-1 .*revoked"))
                     .anyMatch(line -> line.matches("gateway-1 .*revoked"));
 
+            // It has applied nothing, and for its first seconds is still finding out which keys are revoked.
+            local.ok("stop matching-1-a");
+            new Disks(local, dir).erase("matching-1-a");
+            local.ok("start matching-1-a");
+            awaitPage(cluster, "matching-1-a", "/health", new Page(200, "healthy\n"));
+            assertThat(get(cluster, "matching-1-a", "/metrics", nextKey).status())
+                    .isEqualTo(200);
+
             local.ok("stop oms-1-a");
             assertThat(get(cluster, "ledger-1", "/metrics", key).status()).isEqualTo(401);
             assertThat(get(cluster, "ledger-1", "/metrics", nextKey).status()).isEqualTo(200);

@@ -106,6 +106,30 @@ class RestorePlanTest {
     }
 
     @Test
+    void aRestoreThatSavesWhatIsMissingGoesOnWithItsPlanAndStillSaves() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restore = "restore --accept-data-loss --from " + dir.resolve("backup") + " --save-missing ";
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("deposit --account 1 --asset 0 --amount 5 --id late");
+            local.awaitStatus(
+                    "only the ledger to hold the deposit",
+                    status -> status.stream("changes-1")
+                            .filter(changes -> changes.trimmedId() == changes.lastId())
+                            .isPresent());
+            local.ok("down");
+            local.ok(restore + dir.resolve("first"));
+
+            List<String> again = local.ok(restore + dir.resolve("second"));
+
+            assertThat(dir.resolve("second/changes-1.csv"))
+                    .hasSameTextualContentAs(dir.resolve("first/changes-1.csv"))
+                    .content()
+                    .contains("late");
+            assertThat(again).anyMatch(line -> line.contains("This machine is in generation 2"));
+        }
+    }
+
+    @Test
     void aCopyOfAStoredPlanDoesNotProveThatItsGenerationNeverRan() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             String restore = "restore --bus-lost --accept-data-loss --from " + dir.resolve("backup");

@@ -30,6 +30,7 @@ public final class NodeProcess {
     /** The system property that {@link #startToAsk} sets. */
     public static final String ONLY_ASKED = "kestrel.onlyAsked";
 
+    private static final String ASKED_FLAG = "-D" + ONLY_ASKED + "=true";
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration EXIT = Duration.ofSeconds(60);
     private static final String PID = ".pid";
@@ -112,9 +113,15 @@ public final class NodeProcess {
         return start(List.of(), Map.of());
     }
 
-    /** The same, but a replica starts no newer rules than its log has. */
+    /** The same, but a replica starts no newer rules than its log has, and its standard input ends when this process does. */
     public long startToAsk() throws IOException {
-        return start(List.of("-D" + ONLY_ASKED + "=true"), Map.of());
+        return start(List.of(ASKED_FLAG), Map.of());
+    }
+
+    /** Whether it runs, and was started by {@link #startToAsk} in any process. */
+    public boolean isOnlyAsked() throws IOException {
+        OptionalLong pid = pid();
+        return pid.isPresent() && PidFile.argumentsOf(pid.getAsLong()).contains(ASKED_FLAG);
     }
 
     /** The same, with more JVM flags and environment variables. */
@@ -217,7 +224,7 @@ public final class NodeProcess {
                         .toList(),
                 List.of("node", "--config", clusterFile.toString(), node.name())));
         ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectInput(new File("/dev/null"))
+                .redirectInput(jvmFlags.contains(ASKED_FLAG) ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log().toFile()));
         builder.environment().putAll(Jvm.NODE_ENVIRONMENT);

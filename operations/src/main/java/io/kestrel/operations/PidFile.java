@@ -53,6 +53,16 @@ final class PidFile {
         return stat(pid).filter(fields -> fields[STATE].equals("T")).isPresent();
     }
 
+    /** Empty if the process has gone. */
+    static List<String> argumentsOf(long pid) {
+        try {
+            return List.of(Files.readString(Path.of("/proc/" + pid + "/cmdline"), StandardCharsets.ISO_8859_1)
+                    .split("\0", -1));
+        } catch (IOException gone) {
+            return List.of();
+        }
+    }
+
     private static Optional<String> birthOf(long pid) throws IOException {
         String boot =
                 Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();

@@ -15,10 +15,8 @@ import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Member;
-import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,8 +119,7 @@ public final class Planner {
                         && plan.generation() >= choices.generation()
                         && plan.backupTimeMs() == backup.manifest().timeMs()
                         && plan.busLost() == busLost
-                        && (choices.acceptLoss() || !plan.losesData())
-                        && choices.missingFolder() == null)
+                        && (choices.acceptLoss() || !plan.losesData()))
                 .findFirst();
         if (begun.isPresent()) {
             requireStopped(node -> !outlivesRestore(node));
@@ -139,6 +136,16 @@ public final class Planner {
                     "going on with the restore to generation " + begun.get().generation() + " that was begun here");
         }
         return begun;
+    }
+
+    /** Saves what making this plan would have. Call it once the ledgers are stopped, since one that is starting cannot be read. */
+    public void saveMissing(Plan begun, Path folder) throws IOException {
+        Remains remains = new Remains(cluster, begun.busLost());
+        Loss loss = new Loss(cluster, backup, remains);
+        for (String stream : cluster.config().publishedStreams()) {
+            long busId = begun.busLost() ? 0 : describe(stream).tail().id();
+            save(remains, stream, loss.savedEnd(stream).id(), Math.max(remains.postedId(stream), busId), folder);
+        }
     }
 
     private List<Plan> unfinishedPlans() throws IOException {
@@ -161,18 +168,7 @@ public final class Planner {
 
     /** Stops those that {@link #startWitnesses} has started on an earlier release's rules, which they would keep for good. */
     public void stopOlderWitnesses() throws IOException {
-        NodeProcess.stop(started.stream()
-                .filter(process -> process.node().isReplica() && !hasLatestRules(process.node()))
-                .toList());
-    }
-
-    private boolean hasLatestRules(NodeConfig node) {
-        try {
-            Rules rules = Rules.CODEC.decode(cluster.node(node.name()).control(NodeMessage.GetRules::new, TIMEOUT));
-            return rules.started() == rules.known();
-        } catch (KestrelException unknown) {
-            return false;
-        }
+        new AskedNodes(cluster).stopAmong(started);
     }
 
     /** A restore loads the backup's record into the ledgers that are stopped. */
