@@ -34,6 +34,10 @@ record Disks(TestCluster local, Path shelf) {
     /** Has a node lead from an old copy, and returns what the command said. */
     List<String> force(String node, Path stale) throws IOException {
         startOn(node, stale);
+        local.awaitStatus(
+                "the replicas that were started to answer",
+                status -> status.nodes().stream()
+                        .noneMatch(other -> other.config().isReplica() && other.pid() != 0 && other.replica() == null));
         List<String> said = local.ok("force-admission --accept-data-loss " + node);
         local.awaitStatus(node + " to lead", status -> status.node(node).leads());
         return said;

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -297,10 +298,10 @@ public final class Survivor {
                 });
     }
 
-    private void askOthers(ClusterStatus status) {
+    private void askOthers(ClusterStatus status) throws IOException {
         for (String other : cluster.config().replicatedGroups()) {
             if (!Streams.kind(other).equals(Streams.kind(group))) {
-                askGroup(status, other);
+                askThroughAnElection(status, other);
             }
         }
         for (NodeState ledger : status.group(NodeConfig.LEDGER)) {
@@ -311,6 +312,25 @@ public final class Survivor {
         }
         if (!cluster.config().kafka().isEmpty()) {
             askKafka();
+        }
+    }
+
+    /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
+    private void askThroughAnElection(ClusterStatus status, String other) throws IOException {
+        try {
+            askGroup(status, other);
+        } catch (KestrelException e) {
+            if (!String.valueOf(e.getMessage()).endsWith(other + " has a leader")) {
+                throw e;
+            }
+            askGroup(
+                    Await.value(
+                                    CALL,
+                                    () -> Optional.of(cluster.status())
+                                            .filter(now -> now.leader(other).isPresent()))
+                            .orElseThrow(() -> new KestrelException(
+                                    "the leader of " + other + " does not answer yet; run this again", e)),
+                    other);
         }
     }
 
