@@ -26,14 +26,15 @@ public final class Connections implements AutoCloseable {
     private final Map<List<Member>, GroupClient> groups = new ConcurrentHashMap<>();
     private final Map<Member, NodeClient> nodes = new ConcurrentHashMap<>();
     private final Map<List<Member>, BookFeed> bookFeeds = new ConcurrentHashMap<>();
+    private final Map<List<Member>, BookSnapshots> bookSnapshots = new ConcurrentHashMap<>();
+    private final BookFollowers followers = new BookFollowers(this::execute);
     private final Set<QueuedReader> readers = ConcurrentHashMap.newKeySet();
     private final Set<Consumer<Throwable>> awaited = ConcurrentHashMap.newKeySet();
     private volatile @Nullable KestrelException ended;
 
     public Connections(Key key, Tls tls) {
         this.key = key;
-        this.loop = EventLoop.client(
-                "kestrel-client", tls, cause -> end(new KestrelException("the client has failed: " + cause, cause)));
+        this.loop = EventLoop.client("kestrel-client", tls, this::fail);
         loop.execute(() -> loop.add(this::poll));
     }
 
@@ -65,43 +66,30 @@ public final class Connections implements AutoCloseable {
     }
 
     /**
-     * Follows an instrument's book from the members of its matching group, until a gap or {@link #close}. The listener
-     * runs on the connections' thread, which it must not block. It replaces the instrument's earlier listener.
+     * Follows an instrument's book from the members of its matching group, until a gap. The listener's own exception
+     * is one, and so is the end of the connections, after which this throws. The listener runs on the connections'
+     * thread, which it must not block. It replaces the instrument's earlier listener.
      */
     public void followBook(List<Member> members, Instrument instrument, BookFeed.Listener listener) {
-        loop.execute(() -> {
-            BookFeed feed = bookFeed(members, instrument);
-            feed.drop(instrument.id());
-            feed.follow(instrument.id(), listener);
-        });
+        List<Member> group = List.copyOf(members);
+        followers.follow(
+                () -> bookFeeds.computeIfAbsent(group, known -> newFeed(known, instrument)), instrument.id(), listener);
     }
 
-    /** An instrument's book at one moment. It must not be one that is being followed. */
+    /** An instrument's book at one moment during the call. */
     public Book book(List<Member> members, Instrument instrument) {
-        return Waiting.forResult(onLoop(platform -> {
-            var result = new CompletableFuture<Book>();
-            BookFeed feed = bookFeed(members, instrument);
-            feed.follow(instrument.id(), new BookFeed.Listener() {
-                @Override
-                public void onSnapshot(Book book) {
-                    feed.drop(instrument.id());
-                    result.complete(book);
-                }
-
-                @Override
-                public void onGap(String cause) {
-                    result.completeExceptionally(new KestrelException(cause));
-                }
-            });
-            return result;
-        }));
+        return Waiting.forResult(onLoop(platform -> bookSnapshots
+                .computeIfAbsent(List.copyOf(members), known -> new BookSnapshots(newFeed(known, instrument)))
+                .take(instrument.id())));
     }
 
-    /** Fails every call that is still waiting. */
+    /** Fails every call that is still waiting. Each followed book hears of a gap, on the calling thread. */
     @Override
     public void close() {
-        end(new KestrelException("the connections are closed"));
+        var cause = new KestrelException("the connections are closed");
+        end(cause);
         loop.close();
+        followers.end(cause);
     }
 
     Key key() {
@@ -156,9 +144,8 @@ public final class Connections implements AutoCloseable {
         return readers.remove(reader);
     }
 
-    private BookFeed bookFeed(List<Member> members, Instrument instrument) {
-        return bookFeeds.computeIfAbsent(
-                List.copyOf(members), known -> new BookFeed(loop, instrument.matchingGroup(), known, key));
+    private BookFeed newFeed(List<Member> members, Instrument instrument) {
+        return new BookFeed(loop, instrument.matchingGroup(), members, key);
     }
 
     private boolean poll(long nowNs) {
@@ -166,10 +153,19 @@ public final class Connections implements AutoCloseable {
         for (BookFeed feed : bookFeeds.values()) {
             behind |= feed.poll(nowNs);
         }
+        for (BookSnapshots snapshots : bookSnapshots.values()) {
+            behind |= snapshots.poll(nowNs);
+        }
         groups.values().forEach(group -> group.poll(nowNs));
         nodes.values().forEach(node -> node.poll(nowNs));
         readers.forEach(reader -> reader.drive(nowNs));
         return behind;
+    }
+
+    private void fail(Throwable failure) {
+        var cause = new KestrelException("the client has failed: " + failure, failure);
+        end(cause);
+        followers.end(cause);
     }
 
     private void end(KestrelException cause) {

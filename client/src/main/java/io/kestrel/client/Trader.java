@@ -74,8 +74,7 @@ public final class Trader implements AutoCloseable {
 
     private Trader(List<Address> gateways, Key key, Tls tls, TraderOptions options, TraderListener listener) {
         room = new Semaphore(options.maxUnanswered());
-        loop = EventLoop.client(
-                "kestrel-trader", tls, cause -> end(new KestrelException("the trader has failed: " + cause, cause)));
+        loop = EventLoop.client("kestrel-trader", tls, failure -> fail(failure, listener));
         try {
             loop.call(() -> {
                 TraderLoop sessions = new TraderLoop(loop);
@@ -282,6 +281,15 @@ public final class Trader implements AutoCloseable {
     private void noteUse() {
         if (!handedOver.isDone() && loggedOn.isDone()) {
             handedOver.complete(true);
+        }
+    }
+
+    /** A program that only listens has no future to learn it from. */
+    private void fail(Throwable failure, TraderListener listener) {
+        if (ended == null) {
+            String detail = "the trader has failed: " + failure;
+            end(new KestrelException(detail, failure));
+            listener.onEnded(CloseCause.MALFORMED, detail);
         }
     }
 

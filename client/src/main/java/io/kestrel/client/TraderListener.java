@@ -33,6 +33,9 @@ public interface TraderListener {
     /** A connection or an attempt has failed. The session tries the next gateway by itself. */
     default void onDisconnected(String cause) {}
 
-    /** The session is over for good. What became of its unanswered requests shows in the account's reports. */
+    /**
+     * The session is over for good. What became of its unanswered requests shows in the account's reports. A
+     * {@link Trader} that an exception has ended gives {@code MALFORMED}, and names the exception.
+     */
     default void onEnded(CloseCause cause, String detail) {}
 }

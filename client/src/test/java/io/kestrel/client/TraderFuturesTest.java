@@ -10,6 +10,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +46,29 @@ class TraderFuturesTest {
             assertThatThrownBy(trader.buy(1, 1, 1, TimeInForce.GTC)::join)
                     .hasMessageContaining("the outcome of request 101 is unknown");
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void aListenerHearsThatItsExceptionHasEndedTheTrader() throws IOException {
+        var ended = new CompletableFuture<String>();
+        TraderListener faulty = new TraderListener() {
+            @Override
+            public void onAnswer(Report answer) {
+                throw new IllegalStateException("my mistake");
+            }
+
+            @Override
+            public void onEnded(CloseCause cause, String detail) {
+                ended.complete(cause.label() + ": " + detail);
+            }
+        };
+        try (EventLoop gateway = EventLoop.server("gateway", keys, Tls.NONE, event -> {}, failure -> {});
+                Trader trader = Trader.connect(
+                        List.of(listen(gateway)), keys.issue(new Identity(Scope.TRADE, "1", 1)), faulty)) {
+            assertThatThrownBy(trader.buy(1, 1, 1, TimeInForce.GTC)::join).hasMessageContaining("my mistake");
+        }
+        assertThat(ended.getNow("nothing")).contains("malformed: the trader has failed", "my mistake");
     }
 
     private static Address listen(EventLoop gateway) throws IOException {
