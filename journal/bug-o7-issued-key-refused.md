@@ -8,7 +8,7 @@ Found by a model that sent 100,000 deposits to a group with little `record_bytes
 
 **Test.** `RecordsTest.keysWithATimeOfIssueGoOnHoweverQuicklyTheTableTurnsOver`.
 
-**Cost.** 8 bytes a held key.
+**Cost.** 8 bytes a held key. It also let a retry with a later time through: see [O23](bug-o23-later-time-paid-twice.md).
 
 **Open.** If the table turns over within a minute and also gets keys without a time, or from a fast clock, new keys still meet the filter. They are then refused as often as
 keys without a time are: none in the first 4 million with 48 MB. The refusal moves no funds and names its cause, and more `record_bytes` ends it.

@@ -13,6 +13,7 @@ final class ForgottenKeys {
     private static final int BLOCK_BYTES = (BLOCK_WORDS + 4) * Long.BYTES;
     private static final int BIT_INDEX_BITS = 12;
     private static final int BITS_A_KEY = 8;
+    private static final int SPARSE_BITS = BLOCK_WORDS * Long.SIZE / 16;
 
     private static final int BLOCKS = 0;
     private static final int LATEST_USE_MS = 1;
@@ -50,6 +51,19 @@ final class ForgottenKeys {
             }
         }
         return true;
+    }
+
+    /** Like {@link #mayHold}, but only where so few bits are set that at most one in 2^32 other keys would be mistaken. */
+    boolean surelyHolds(Fingerprint key) {
+        if (!mayHold(key)) {
+            return false;
+        }
+        int block = blocks.find(blockOf(key), 0);
+        int bits = 0;
+        for (int word = 0; word < BLOCK_WORDS; word++) {
+            bits += Long.bitCount(blocks.get(block, word));
+        }
+        return bits <= SPARSE_BITS;
     }
 
     /** No key that was first used after this has been forgotten. */

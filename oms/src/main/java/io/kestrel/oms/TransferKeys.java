@@ -159,6 +159,10 @@ final class TransferKeys {
                                 || forgotten.mayHold(Fingerprint.of(garbled.key()))),
                 "this key may have been used long ago, and its answer is no longer held; look it up in the ledger, "
                         + "or if it is new, say when it was issued");
+        // A retry may name a later time than it should.
+        refuseIf(
+                state.venue.hasRules4() && forgotten.surelyHolds(Fingerprint.of(transfer.key())),
+                "this key was used with another time of issue, and its answer is no longer held; look it up in the ledger");
     }
 
     private void makeRoom() {

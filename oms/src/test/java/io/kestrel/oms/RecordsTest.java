@@ -89,6 +89,33 @@ class RecordsTest {
         sent.forEach(copy -> assertThat(oms.change(copy)).isNotEqualTo(DONE));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, YEAR_MS})
+    void aForgottenKeyIsNotPaidAgainUnderALaterTimeOfIssue(long laterMs) {
+        upgrade();
+        for (int at = 0; at < 4 * KEYS; at++) {
+            oms.apply(deposit("key " + at, ++oms.timeMs));
+        }
+        oms.timeMs += laterMs;
+
+        for (int at = 0; at < 4 * KEYS; at++) {
+            assertThat(oms.change(deposit("key " + at, oms.timeMs))).isNotEqualTo(DONE);
+        }
+        oms.apply(deposit("new", oms.timeMs));
+        assertThat(cash()).isEqualTo(4 * KEYS + 1);
+    }
+
+    @Test
+    void aKeyInACrowdedFilterIsNotPaidAgainUnderALaterTimeOfIssue() {
+        upgrade();
+        for (int at = 0; at < 20 * KEYS; at++) {
+            oms.apply(deposit("key " + at, ++oms.timeMs));
+        }
+        OmsReply reply = oms.change(deposit("key 0", oms.timeMs));
+
+        KnownBug.expectFailure("O23", () -> assertThat(reply).isNotEqualTo(DONE));
+    }
+
     @Test
     void keysWithATimeOfIssueGoOnBesideAFloodOfKeysWithout() {
         upgrade();

@@ -1,0 +1,18 @@
+# A forgotten transfer ID was paid again under a later time of issue
+
+Found by a model that read the fix for [O7](bug-o7-issued-key-refused.md), and then shown on real processes. After 700 deposits to a group that holds 625 keys,
+the first was sent again with the present as `--issued`, and paid.
+
+**Cause.** A key that was issued after all forgotten ones skipped the filter. The manual has always required the same time in every retry. But 0.3.0 happened to forgive
+any time up to a minute after the key's use, and O7's fix took that minute away.
+
+**Fix.** Under rules 4 every key is looked up. Whatever its time, it is refused if its block of the filter holds it and has at most a sixteenth of its bits set. A new key meets that
+with a chance of at most 2^-32. This covers any later time, not just a minute. Giving the minute back would have been O7 again.
+
+**Test.** `RecordsTest.aForgottenKeyIsNotPaidAgainUnderALaterTimeOfIssue`.
+
+**Cost.** One look at the filter for each transfer.
+
+**Open.** A block passes a sixteenth at about 33 keys. By arithmetic, with 48 MB the first blocks do at about 500,000 forgotten keys, and half of them at 1.2 million. There a retry that breaks the rule
+can be paid, also within the minute that 0.3.0 forgave. To a full filter it looks exactly like a new key, so in fixed memory one cannot refuse the first and take the second for good.
+`RecordsTest.aKeyInACrowdedFilterIsNotPaidAgainUnderALaterTimeOfIssue` is expected to fail.
