@@ -17,7 +17,8 @@ and `aHigherStreamIdShowsNoTakeOver`.
 
 **Limits.** What the clients hold is the only evidence that outlives the loss. If the account had no report after a lost take-over, or the loss was a forced admission, the first to return stays.
 A later client that was still catching up on reports which its predecessor had is told `superseded`, and must take over again. A client that gives no stream ID is known as an earlier one only if it was the last ousted.
-`SessionsTest.aLostTakeOverStandsThoughNoReportHasFollowedIt` is expected to fail.
+`SessionsTest.aLostTakeOverStandsThoughNoReportHasFollowedIt` is expected to fail. So is `aLostTakeOverStandsThoughOnlyAStreamIdShowsIt`, which the first fix passed.
 
 A model that tested this fix found one more open case. A successor that had just caught up, and had no heartbeat yet, holds a stream ID from before the ousted client's last login.
-After the restore it is refused as superseded, even if it returns alone. Giving a client its login's ID as soon as it has caught up has not been tried.
+After the restore it is refused as superseded, even if it returns alone. `aSuccessorThatHadOnlyJustCaughtUpReturnsAfterARestore` is expected to fail.
+Giving the last report of a catch-up the login's ID would narrow this, and was only considered on paper. One report could then come with two `stream_id`s, and a client that is still catching up would be no better off.

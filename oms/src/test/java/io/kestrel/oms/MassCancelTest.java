@@ -155,19 +155,23 @@ class MassCancelTest {
         assertThat(trader.refusals()).containsOnly(Outcome.OVERLOADED);
     }
 
-    @Test
-    void repeatingItSendsOneRequestToEachBusyGroupAndIsAnswered() {
-        trader.logIn(0);
-        trader.send(5_999, () -> trader.order(1, true, 1, 1));
-        trader.buy(2, 1, 1);
-        trader.cancelAll(0);
-        long sent = oms.venue().awaitingReceipt();
-        trader.cancelAll(0);
-        assertThat(oms.venue().awaitingReceipt()).isEqualTo(sent + 2);
-        exchange.drain();
+    /** Before the fourth rules, every group counts as busy for an account with this many orders. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, 2", "4, 1, 1", "4, 2, 2"})
+    void repeatingItSendsOneRequestToEachBusyGroupAndIsAnswered(int rules, int lastInstrument, int busyGroups) {
+        Exchange venue = Exchange.underRules(rules, 1, 2, 1);
+        TestOms group = venue.groupOf(1);
+        TradingDesk desk = new TradingDesk(group, 1).deposit(0, 1_000_000).logIn(0);
+        desk.send(5_999, () -> desk.order(1, true, 1, 1));
+        desk.buy(lastInstrument, 1, 1);
+        desk.cancelAll(0);
+        long sent = group.venue().awaitingReceipt();
+        desk.cancelAll(0);
+        assertThat(group.venue().awaitingReceipt()).isEqualTo(sent + busyGroups);
+        venue.drain();
 
-        assertThat(trader.reports(Kind.ACCEPTED)).hasSize(6_002);
-        assertThat(trader.openOrders()).isEmpty();
+        assertThat(desk.reports(Kind.ACCEPTED)).hasSize(6_002);
+        assertThat(desk.openOrders()).isEmpty();
     }
 
     @Test

@@ -152,6 +152,38 @@ class SessionsTest {
         KnownBug.expectFailure("O12", () -> assertThat(answer).isEqualTo(Report.Kind.LOGGED_IN));
     }
 
+    /** The account had no reports, but the heartbeats of Bob's session had taken him further in the stream. */
+    @Test
+    void aLostTakeOverStandsThoughOnlyAStreamIdShowsIt() {
+        long carol = 3L << Submission.ATTEMPT_BITS;
+        login(ANN + 1, TAKE_OVER);
+        long annsId = oms.venue().lastReportId();
+        oms.machine.startGeneration(2);
+        oms.leapReportsTo(Generations.start(2));
+
+        assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
+        assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
+        KnownBug.expectFailure("O12", () -> {
+            assertThat(resume(BOB + 2, annsId + 9).session).isEqualTo(4);
+            assertThat(resume(ANN + 4, oms.venue().lastReportId()).outcome).isEqualTo(Outcome.FENCED);
+        });
+        assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
+
+        login(ANN + 5, TAKE_OVER);
+        assertThat(resume(carol + 3, annsId + 20).outcome).isEqualTo(Outcome.FENCED);
+    }
+
+    @Test
+    void aSuccessorThatHadOnlyJustCaughtUpReturnsAfterARestore() {
+        login(ANN + 1, TAKE_OVER);
+        long caughtUpId = oms.venue().lastReportId();
+        login(ANN + 2, 0);
+        oms.machine.startGeneration(2);
+        Report.Kind answer = resume(BOB + 2, caughtUpId).kind;
+
+        KnownBug.expectFailure("O12", () -> assertThat(answer).isEqualTo(Report.Kind.LOGGED_IN));
+    }
+
     /** One that has caught up holds the ID of its last report, which may be from before its own login. */
     @Test
     void aHigherStreamIdShowsNoTakeOver() {
