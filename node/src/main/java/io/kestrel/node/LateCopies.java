@@ -6,10 +6,8 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +27,21 @@ final class LateCopies {
     }
 
     private static final class Watcher {
-        /** The settings that other links have sent since this one began to watch. */
-        final Set<String> setByOthers = new HashSet<>();
-
+        final long sender;
         long lastCommand = Long.MIN_VALUE;
         boolean outlivedLead;
         boolean overtaken;
+
+        Watcher(long sender) {
+            this.sender = sender;
+        }
     }
 
     private final ReplicaView replica;
     private final Host host;
     private final String groupKind;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
+    private final RecentSettings settings = new RecentSettings();
 
     LateCopies(ReplicaView replica, Host host, String groupKind) {
         this.replica = replica;
@@ -49,7 +50,7 @@ final class LateCopies {
     }
 
     void onWatch(Session session) {
-        closeIfOvertaken(session, watchers.computeIfAbsent(session, first -> new Watcher()));
+        closeIfOvertaken(session, watchers.computeIfAbsent(session, first -> new Watcher(settings.join())));
     }
 
     /** What was sent to this node as leader may have been answered by another. */
@@ -58,22 +59,24 @@ final class LateCopies {
     }
 
     /**
-     * Whether a command goes on. A link that may hold old commands is closed, since only a caller who still waits will come
+     * Whether a call goes on. A link that may hold old commands is closed, since only a caller who still waits will come
      * again. A repeat on a sound link needs nothing: its original is answered there.
      */
     boolean admits(Session session, NodeMessage.Call call) {
         if (!replica.isLeading()) {
             return true;
         }
-        Setting setting = settingOf(session.scope(), call.body());
         Watcher watcher = watchers.get(session);
+        if (call.query()) {
+            // Queries that overlap would put off the close for ever.
+            return watcher == null || !watcher.overtaken;
+        }
+        Setting setting = settingOf(session.scope(), call.body());
         if (watcher != null && !isFresh(session, watcher, call.call(), setting)) {
             return false;
         }
         if (setting != null) {
-            watchers.values().stream()
-                    .filter(other -> !other.equals(watcher))
-                    .forEach(other -> other.setByOthers.add(setting.name));
+            settings.add(setting.name, watcher == null ? RecentSettings.STRANGER : watcher.sender);
         }
         return true;
     }
@@ -91,7 +94,7 @@ final class LateCopies {
             return false;
         }
         watcher.lastCommand = call;
-        if (setting != null && watcher.setByOthers.contains(setting.rival)) {
+        if (setting != null && settings.isOvertaken(setting.rival, watcher.sender)) {
             watcher.overtaken |= !(setting.hasCondition && checksConditions());
         }
         closeIfOvertaken(session, watcher);

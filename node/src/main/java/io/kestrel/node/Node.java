@@ -358,7 +358,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.Fence fence) {
                 requests.onFence(session, fence);
             } else if (message instanceof NodeMessage.Call call) {
-                if (call.query() || lateCopies.admits(session, call)) {
+                if (lateCopies.admits(session, call)) {
                     requests.onCall(session, call, consumerCopy);
                 }
             } else if (message instanceof NodeMessage.Upkeep request) {

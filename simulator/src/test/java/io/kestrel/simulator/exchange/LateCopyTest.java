@@ -76,6 +76,22 @@ class LateCopyTest {
     }
 
     @Test
+    void aCallerWhoseQueriesOverlapStillGetsItsSettingThrough() {
+        other.start();
+        floor.world.runFor(World.SECONDS);
+        Caller busy = callers.get(0);
+        set(TradingState.HALTED);
+        for (int thread = 0; thread < 16; thread++) {
+            keepAsking(busy);
+            floor.world.runFor(World.MILLIS / 10);
+        }
+        send(busy, new OmsChange.SetTrading(0, TradingState.OPEN));
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(state()).isEqualTo(TradingState.OPEN);
+    }
+
+    @Test
     void aChangeOfAnotherAccountDoesNotSendItBack() {
         Caller slow = slowCaller();
         List<SimLink> links = List.copyOf(floor.world.network().linksOf(other));
@@ -117,10 +133,19 @@ class LateCopyTest {
     }
 
     private static long send(Caller caller, OmsChange change) {
-        OmsCall call = new OmsCall.Admin(Operator.KEY.identity(), change);
-        return caller.call(false, OmsCall.CODEC.encode(call), new Caller.Answer() {
+        return send(caller, false, new OmsCall.Admin(Operator.KEY.identity(), change), () -> {});
+    }
+
+    private static void keepAsking(Caller caller) {
+        send(caller, true, new OmsCall.GetVenue(), () -> keepAsking(caller));
+    }
+
+    private static long send(Caller caller, boolean query, OmsCall call, Runnable then) {
+        return caller.call(query, OmsCall.CODEC.encode(call), new Caller.Answer() {
             @Override
-            public void onReply(DirectBuffer body) {}
+            public void onReply(DirectBuffer body) {
+                then.run();
+            }
 
             @Override
             public void onRejected(String cause) {
