@@ -10,4 +10,4 @@ not enough, since most of the wait is in the two kernels and the firm's own queu
 
 **Test.** `EngineTest.theTimeThatMessagesHaveWaitedForTheirTurnDoesNotMakeThemOld`.
 
-**Cost.** The allowance lasts as long as the connection, since nothing shows where a backlog ends.
+**Wrong first.** The allowance lasted as long as the connection: see [P22](bug-p22-wait-excused-any-age.md).

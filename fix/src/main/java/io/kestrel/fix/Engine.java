@@ -58,7 +58,7 @@ final class Engine {
     private long receivedMs;
     private long beatMs;
     private long tickedMs;
-    /** For how long this connection's messages have had to wait, in all. Those behind them wait in its socket, unseen. */
+    /** The longest that the next message can have had to wait. Those behind a waiting one wait in the socket, unseen. */
     private long waitedMs;
 
     private int farSequence;
@@ -243,9 +243,10 @@ final class Engine {
         try {
             LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
             long ageMs = receivedMs - sent.toInstant(ZoneOffset.UTC).toEpochMilli();
+            // Those behind it were sent later, so they are no older.
+            waitedMs = Math.min(waitedMs, Math.max(0, ageMs));
             if (ageMs > TimeUnit.SECONDS.toMillis(Session.DEFAULT_MAX_LATENCY) / 2) {
-                header.setUtcTimeStamp(
-                        SendingTime.FIELD, sent.plus(Duration.ofMillis(Math.min(ageMs, waitedMs))), true);
+                header.setUtcTimeStamp(SendingTime.FIELD, sent.plus(Duration.ofMillis(waitedMs)), true);
             }
         } catch (FieldException malformed) {
             // The library rejects it.

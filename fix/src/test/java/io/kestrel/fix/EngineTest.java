@@ -98,6 +98,31 @@ class EngineTest {
     }
 
     @Test
+    void aWaitThatIsOverExcusesNoLaterMessage() {
+        for (int wait = 0; wait < 40; wait++) {
+            elapsedMs += 5_000;
+            engine.tick(true);
+            engine.receive(fromTrader(MsgType.HEARTBEAT, 5_000).toString());
+        }
+        assertThat(sent()).doesNotContain("373=10");
+
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 130_000).toString());
+        assertThat(sent()).contains("373=10", "35=5");
+    }
+
+    @Test
+    void aBacklogThatDrainsSlowlyIsExcusedToItsEnd() {
+        elapsedMs += 200_000;
+        for (int message = 0; message < 100; message++) {
+            engine.tick(true);
+            engine.receive(fromTrader(MsgType.HEARTBEAT, elapsedMs - message).toString());
+            elapsedMs += 4_000;
+        }
+
+        assertThat(sent()).doesNotContain("373=10");
+    }
+
+    @Test
     void aResendIsNeverDatedBeforeItsOriginal() {
         engine.send(Replies.news("Headline", "Text"));
         String stored = sent();

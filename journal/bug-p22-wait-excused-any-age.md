@@ -1,0 +1,10 @@
+# After enough short waits, a FIX message of any age was taken
+
+Found by a model that read the fix for [P20](bug-p20-wait-counted-against-sending-time.md), and confirmed by the test: after 40 waits of 5 s, a message that was 130 s old was taken.
+
+**Cause.** The allowance for waiting in the gateway only grew.
+
+**Fix.** Each message cuts it to that message's own age. Those behind it were sent later, so they cannot have waited for longer.
+Clearing it whenever no message waits would be wrong, since the rest of a backlog may still be in the socket.
+
+**Tests.** In `EngineTest`: `aWaitThatIsOverExcusesNoLaterMessage`, and `aBacklogThatDrainsSlowlyIsExcusedToItsEnd` for what must stay.
