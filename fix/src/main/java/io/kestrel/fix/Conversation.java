@@ -227,6 +227,14 @@ final class Conversation extends ApplicationAdapter {
         }
     }
 
+    /**
+     * Falls only when the trader confirms. The outbox is left out: each heartbeat waits there for its save, and its leaving
+     * would pass for the trader's progress.
+     */
+    long outstandingBytes() {
+        return store.unconfirmedBytes() + store.droppedBytes();
+    }
+
     /** About how much of the heap it takes. */
     long bytes() {
         return tickets.unfinishedBytes()

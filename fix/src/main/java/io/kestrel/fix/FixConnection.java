@@ -276,8 +276,13 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     @Override
     public long outstandingBytes() {
-        return super.outstandingBytes()
-                + (conversation == null ? 0 : conversation.outbox.heldBytes() + conversation.store.unconfirmedBytes());
+        return super.outstandingBytes() + (conversation == null ? 0 : conversation.outstandingBytes());
+    }
+
+    /** Without room to write, the messages wait because the trader does not read. */
+    @Override
+    public boolean mayHoldConfirmation() {
+        return hasWaitingMessages() && hasRoomToWrite();
     }
 
     @Override

@@ -90,6 +90,7 @@ final class SessionStore implements MessageStore {
 
     private boolean answering;
     private long unconfirmedBytes;
+    private long droppedBytes;
     private long indexBase;
     private int nextSent = 1;
     private int nextReceived = 1;
@@ -207,6 +208,11 @@ final class SessionStore implements MessageStore {
 
     long unconfirmedBytes() {
         return unconfirmedBytes;
+    }
+
+    /** What this connection has given up without a confirmation. */
+    long droppedBytes() {
+        return droppedBytes;
     }
 
     /** Reports may fill half of the room, and answers the rest. */
@@ -386,7 +392,9 @@ final class SessionStore implements MessageStore {
     }
 
     private void drop(long index) {
-        unconfirmedBytes -= bytesOf(requireNonNull(unconfirmed.remove(index)));
+        long bytes = bytesOf(requireNonNull(unconfirmed.remove(index)));
+        unconfirmedBytes -= bytes;
+        droppedBytes += bytes;
         notebook.remove(Notebook.Kind.MESSAGE, index);
     }
 

@@ -49,6 +49,26 @@ class ConversationTest {
         assertThat(firm.logOn(RESET).read("8")).hasSize(confirms ? 0 : 1);
     }
 
+    /** The answers to its status requests outgrow their room, so that long ones make way for short ones. */
+    @ParameterizedTest
+    @CsvSource({"1, 112=", "H, 55=I1 54=1 11="})
+    void aFirmThatReadsButNeverConfirmsShowsNoProgress(String type, String fields) throws Exception {
+        firm.keeper.freeBytes = 128 << 10;
+        firm.logOn(RESET).buy("11=a").read("");
+        firm.answer(ACCEPTED);
+        List<Long> outstanding = new ArrayList<>();
+        for (int second = 0; second < 300; second++, firm.nowNs += SECOND_NS) {
+            firm.send(type, fields + "x".repeat(60 - second / 5));
+            outstanding.add(firm.conversation().outstandingBytes());
+            firm.read("");
+            outstanding.add(firm.conversation().outstandingBytes());
+        }
+        assertThat(outstanding).isSorted();
+
+        firm.confirmAll();
+        assertThat(firm.conversation().outstandingBytes()).isLessThan(outstanding.get(outstanding.size() - 1));
+    }
+
     @Test
     void aLogoutIsAnsweredOnlyOnceItsRequestsAreApplied() throws Exception {
         firm.logOn(RESET).send("q", "11=all 530=7").send("5", "");

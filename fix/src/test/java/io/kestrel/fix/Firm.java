@@ -27,6 +27,8 @@ final class Firm implements AutoCloseable {
     /** What the present connection has passed on to order management. */
     final List<Request> submitted = new ArrayList<>();
 
+    final FakeKeeper keeper = new FakeKeeper();
+
     int keySerial = 1;
     int nextSequence = 1;
     long lastRequest;
@@ -34,7 +36,6 @@ final class Firm implements AutoCloseable {
     long lastReport;
     long nowNs;
 
-    private final FakeKeeper keeper = new FakeKeeper();
     private @Nullable Conversation conversation;
 
     /** Drops the connection and logs on with these further fields. Nothing is saved or sent until it reads. */

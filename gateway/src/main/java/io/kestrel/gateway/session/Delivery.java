@@ -144,7 +144,8 @@ final class Delivery {
             session.close(CloseCause.SLOW_READER, "nothing was read for " + STALL_NS / 1_000_000_000 + " s");
         } else {
             long outstanding = port.outstandingBytes();
-            long stalledThenNs = outstanding < outstandingBefore ? waitNs : stalledNs + waitNs;
+            long stalledThenNs =
+                    (outstanding < outstandingBefore ? 0 : stalledNs) + (port.mayHoldConfirmation() ? 0 : waitNs);
             long nextWaitNs = Math.min(2 * waitNs, LAST_LOOK_NS);
             sessions.timers()
                     .at(

@@ -55,6 +55,11 @@ public interface TraderPort {
         return queuedBytes();
     }
 
+    /** Whether the trader's word that it has read may be among messages that this side has yet to take. */
+    default boolean mayHoldConfirmation() {
+        return false;
+    }
+
     /** A paused port may still deliver what it has read. */
     void pauseReads(boolean paused);
 }

@@ -67,12 +67,7 @@ class TraderPortTest {
     /** A socket takes nothing more until a third of its buffer is free, which may take a steady reader minutes. */
     @Test
     void aTraderIsSlowOnlyOnceNothingThatWaitsForItShrinks() {
-        port.queuedBytes = Integer.MAX_VALUE;
-        port.outstandingBytes = 1_000;
-        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
-        alice.order(1, false, GTC);
-        floor.await("the order rests", () -> alice.answers.size() == 1);
-        logOn().sendReportsAfter(ReportCursor.START);
+        holdAReportBack();
         for (int read = 0; read < 2; read++) {
             floor.world.runFor(20 * World.SECONDS);
             port.outstandingBytes--;
@@ -81,6 +76,28 @@ class TraderPortTest {
 
         floor.world.runFor(31 * World.SECONDS);
         assertThat(port.messages).last().asString().contains("nothing was read");
+    }
+
+    @Test
+    void theTimeThatAConfirmationMayWaitInTheGatewayIsNoStall() {
+        holdAReportBack();
+        floor.world.runFor(20 * World.SECONDS);
+        port.messagesWait = true;
+        floor.world.runFor(31 * World.SECONDS);
+        assertThat(port.messages).singleElement().isInstanceOf(TraderMessage.LoggedOn.class);
+
+        port.messagesWait = false;
+        floor.world.runFor(11 * World.SECONDS);
+        assertThat(port.messages).last().asString().contains("nothing was read");
+    }
+
+    private void holdAReportBack() {
+        port.queuedBytes = Integer.MAX_VALUE;
+        port.outstandingBytes = 1_000;
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+        logOn().sendReportsAfter(ReportCursor.START);
     }
 
     private Session logOn() {
@@ -98,6 +115,7 @@ class TraderPortTest {
         Point snapshot = Point.START;
         long queuedBytes;
         long outstandingBytes;
+        boolean messagesWait;
 
         @Override
         public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
@@ -137,6 +155,11 @@ class TraderPortTest {
         @Override
         public long outstandingBytes() {
             return outstandingBytes;
+        }
+
+        @Override
+        public boolean mayHoldConfirmation() {
+            return messagesWait;
         }
 
         @Override
