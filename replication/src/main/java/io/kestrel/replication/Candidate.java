@@ -73,7 +73,8 @@ final class Candidate implements Role {
                     campaign,
                     history.log.lastIndex(),
                     history.log.lastTerm(),
-                    byAll);
+                    byAll,
+                    peers.members());
             for (Member member : history.membership.current()) {
                 if (!(pre ? preVotes : votes).containsKey(member.name())) {
                     peers.ask(member.name(), ask);
@@ -126,6 +127,7 @@ final class Candidate implements Role {
     private boolean isUnanimous(Map<String, PeerMessage.Standing> grants) {
         int size = history.membership.current().size();
         return grants.size() == size
+                && awaited().isEmpty()
                 && (roles.isForced()
                         || grants.values().stream()
                                         .filter(PeerMessage.Standing::lostData)
@@ -138,10 +140,21 @@ final class Candidate implements Role {
                 });
     }
 
+    private List<Member> awaited() {
+        return roles.absentees.awaited(peers.members(), history.log.lastTerm(), history.log.lastIndex());
+    }
+
     private String explain() {
         if (rival != null) {
             return "its group's log has " + rival.name() + " at " + rival.address()
                     + ". If this host was replaced, stop this node for good; if it is the replacement, run kestrel members";
+        }
+        List<String> absent = awaited().stream()
+                .map(member -> member.name() + " at " + member.address())
+                .toList();
+        if (!absent.isEmpty()) {
+            return String.join(", ", absent) + ", which its file has and its log lacks, as on an old disk."
+                    + " Start them; if the file is wrong, correct it and start this node again";
         }
         List<String> silent = history.membership.current().stream()
                 .map(Member::name)

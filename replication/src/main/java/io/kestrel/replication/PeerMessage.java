@@ -30,6 +30,7 @@ public sealed interface PeerMessage {
      * A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting.
      *
      * @param byAll the pre-vote found no majority of admitted members
+     * @param electorate the members that the candidate asks, and itself
      */
     @Tag(2)
     record AskVote(
@@ -38,7 +39,14 @@ public sealed interface PeerMessage {
             long campaign,
             long lastIndex,
             long lastTerm,
-            @Since(4) boolean byAll) implements PeerMessage {}
+            @Since(4) boolean byAll,
+            @Since(4) List<Member> electorate)
+            implements PeerMessage {
+        /** Positive if the candidate's log is better than one that ends so, and negative if it is worse. */
+        int compareLog(long otherTerm, long otherIndex) {
+            return lastTerm != otherTerm ? Long.compare(lastTerm, otherTerm) : Long.compare(lastIndex, otherIndex);
+        }
+    }
 
     /**
      * The answer to {@link AskVote}.

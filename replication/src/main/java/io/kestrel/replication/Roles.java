@@ -6,6 +6,8 @@ import java.util.Map;
 
 /** Holds a replica's role, and makes every change of role or term. */
 final class Roles {
+    final Absentees absentees;
+
     long campaigns;
     long electionsWon;
 
@@ -46,6 +48,7 @@ final class Roles {
         this.clock = clock;
         this.installer = installer;
         this.candidacy = candidacy;
+        this.absentees = new Absentees(platform, settings, history);
         follow(electionWaitNs() + candidacy.reluctanceNs());
     }
 

@@ -33,13 +33,16 @@ final class Voter {
 
     void onAsk(Member candidate, Link link, PeerMessage.AskVote ask) {
         String from = candidate.name();
-        int logOrder = ask.lastTerm() != history.log.lastTerm()
-                ? Long.compare(ask.lastTerm(), history.log.lastTerm())
-                : Long.compare(ask.lastIndex(), history.log.lastIndex());
+        int logOrder = ask.compareLog(history.log.lastTerm(), history.log.lastIndex());
         if (ask.pre()) {
             lastPreVote = new Question(candidate, link, ask, platform.nanoTime());
             Optional<Member> rival = history.membership.rivalOf(candidate).filter(member -> logOrder < 0);
-            reply(link, ask, preVote(from, ask, logOrder), rival.stream().toList());
+            roles.absentees.onPreVote(candidate, ask);
+            reply(
+                    link,
+                    ask,
+                    fitsFile(candidate, ask) && preVote(from, ask, logOrder),
+                    rival.stream().toList());
             return;
         }
         roles.observe(ask.term());
@@ -64,6 +67,18 @@ final class Voter {
         if (last != null && platform.nanoTime() - last.heardNs < settings.heartbeatNs()) {
             onAsk(last.from, last.link, last.ask);
         }
+    }
+
+    /** An election by all needs every pre-vote, so the vote itself is not checked. An older release names no electorate. */
+    private boolean fitsFile(Member candidate, PeerMessage.AskVote ask) {
+        boolean unnamed = ask.electorate().isEmpty();
+        if ((roles.absentees.isJustFormatted() || (unnamed && !store.isAdmitted()))
+                && !settings.members().contains(candidate)) {
+            return false;
+        }
+        return roles.absentees
+                .awaited(unnamed ? peers.members() : ask.electorate(), ask.lastTerm(), ask.lastIndex())
+                .isEmpty();
     }
 
     private boolean preVote(String from, PeerMessage.AskVote ask, int logOrder) {

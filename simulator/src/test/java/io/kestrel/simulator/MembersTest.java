@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the log says who is a member, and how many groups there are. */
@@ -405,6 +406,166 @@ class MembersTest {
 
         assertThat(counts(b).omsGroups()).isEqualTo(2);
         assertThat(counts(b).matchingGroups()).isEqualTo(2);
+    }
+
+    @Test
+    void aFoundersOldDiskDoesNotLeadBesideTheGroupThatGrewFromIt() {
+        Machine founder = site.new Machine("d1", file("d1")).format().start();
+        site.await("the founder leads", founder::leads);
+        SimDisk.Backup alone = founder.host.disk().backup();
+        founder.file = file("d1", "e1", "f1");
+        Machine e = join(founder, "e1");
+        Machine f = join(founder, "f1");
+        swapDisk(founder, alone);
+        site.world.network().cut(List.of(e.host, f.host), List.of(founder.host));
+
+        assertNoneIsElected(founder.start());
+
+        site.world.network().mendAll();
+        handOver(founder, founder, e, f);
+    }
+
+    @Test
+    void butAFounderThatRebootsBeforeItHasGrownLeadsOnceANewNodeRuns() {
+        Machine founder = site.new Machine("d1", file("d1")).format().start();
+        site.await("the founder leads", founder::leads);
+        founder.file = file("d1", "e1", "f1");
+        Machine e = site.new Machine("e1", founder.file).start();
+        invite(founder, e);
+        site.await("e follows", () -> e.follows(founder));
+        Stream.of(founder, e).forEach(machine -> machine.host.cutPower());
+        assertNoneIsElected(founder.start(), e.start());
+        assertThat(founder.status().waitingFor()).contains("e at e1:1, f at f1:1");
+
+        site.new Machine("f1", founder.file).start();
+
+        site.await("the founder leads", founder::leads);
+    }
+
+    enum Loss {
+        OLD,
+        EMPTY,
+        FORMATTED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMemberThatLostItsDiskElectsNobodyWithTwoReplacedHosts(Loss loss) {
+        handOver(c, a, b, c);
+        SimDisk.Backup old = c.host.disk().backup();
+        List<Machine> successors = replaceAAndB();
+        swapDisk(c, loss == Loss.OLD ? old : SimDisk.Backup.EMPTY);
+        if (loss == Loss.FORMATTED) {
+            c.format();
+        }
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+
+        successors.forEach(Machine::start);
+        handOver(c, successors.get(0), successors.get(1), c);
+        assertThat(c.status().members()).containsExactlyInAnyOrderElementsOf(c.file.members("oms-1"));
+    }
+
+    @Test
+    void norDoesOneWhoseFileWentBackWithItsDisk() {
+        handOver(c, a, b, c);
+        SimDisk.Backup old = c.host.disk().backup();
+        replaceAAndB();
+        swapDisk(c, old);
+        c.file = firstFile;
+        Stream.of(a, b, c).forEach(Machine::start);
+
+        KnownBug.expectFailure("M18", () -> assertNoneIsElected(a, b, c));
+    }
+
+    /** Leaves the old hosts with the disks that they had before, and the new ones without power. */
+    private List<Machine> replaceAAndB() {
+        SimDisk.Backup ofB = b.host.disk().backup();
+        c.file = file("a2", "b2", "c1");
+        a.host.cutPower();
+        change(c, b, c);
+        Machine nextA = join(c, "a2");
+        swapDisk(b, ofB);
+        change(c, nextA, c);
+        List<Machine> successors = List.of(nextA, join(c, "b2"));
+        successors.forEach(machine -> machine.host.cutPower());
+        return successors;
+    }
+
+    @Test
+    void twoOldDisksOfFiveElectNobodyWithAMemberThatMissedTheGrowth() {
+        handOver(b, a, b, c);
+        SimDisk.Backup ofA = a.host.disk().backup();
+        SimDisk.Backup ofB = b.host.disk().backup();
+        c.host.cutPower();
+        a.file = file("a1", "b1", "c1", "d1", "e1");
+        b.file = a.file;
+        Machine d = join(b, "d1");
+        Machine e = join(b, "e1");
+        Stream.of(d, e).forEach(machine -> machine.host.cutPower());
+        swapDisk(a, ofA);
+        swapDisk(b, ofB);
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+
+        handOver(c, a, b, c, d.start(), e.start());
+        assertThat(c.status().members()).hasSize(5);
+    }
+
+    @Test
+    void aFormattedMemberDoesNotElectAReplacedHostThatIsStillAdmitted() {
+        Machine next = replaceA();
+        c.file = next.file;
+        Stream.of(next, b).forEach(machine -> machine.host.crash());
+        swapDisk(c, SimDisk.Backup.EMPTY);
+
+        assertNoneIsElected(a.start(), c.format().start());
+
+        handOver(c, next.start(), b.start(), c);
+    }
+
+    @Test
+    void aLeaverWithTheBestLogWinsAfterAPowerCutInMidChange() {
+        handOver(a, a, b, c);
+        b.file = file("b1", "c1", "d1");
+        c.file = b.file;
+        Machine d = site.new Machine("d1", b.file).start();
+        invite(a, d);
+        site.world.runFor(3 * World.SECONDS);
+        Stream.of(b, d).forEach(machine -> machine.host.cutPower());
+        swapDisk(c, SimDisk.Backup.EMPTY);
+        var unused = a.control(call -> new NodeMessage.ChangeMembers(call, rollOf(a, b, c, d)));
+        a.host.cutPower();
+
+        Stream.of(a, b, c, d).forEach(Machine::start);
+
+        site.await("the leaver leads", a::leads);
+        handOver(b, a, b, c, d);
+        change(b, b, c, d);
+    }
+
+    private void assertNoneIsElected(Machine... running) {
+        assertThat(site.world.runUntil(() -> Stream.of(running).anyMatch(Machine::leads), 10 * World.SECONDS))
+                .as("one of them leads")
+                .isFalse();
+    }
+
+    private static void swapDisk(Machine machine, SimDisk.Backup disk) {
+        machine.host.cutPower();
+        machine.host.disk().restore(disk, "another disk");
+    }
+
+    /** Starts an empty node with the leader's file, and makes it a member. */
+    private Machine join(Machine leader, String host) {
+        Machine joiner = site.new Machine(host, leader.file).start();
+        invite(leader, joiner);
+        site.world.runFor(3 * World.SECONDS);
+        List<Member> roll = Stream.concat(leader.status().members().stream(), Stream.of(joiner.member))
+                .toList();
+        assertThat(leader.control(call -> new NodeMessage.ChangeMembers(call, roll)))
+                .isCompleted();
+        site.world.runFor(World.SECONDS);
+        return joiner;
     }
 
     private Machine replaceA() {

@@ -21,7 +21,7 @@ enum PlantedBug {
     SNAPSHOT_BEFORE_THE_BUFFERS_ARE_SYNCED("stream/Host", "buffers.makeDurable(pace, done);", "done.run();"),
     VOTE_AFTER_A_ROLLBACK("replication/StoreLoader", "promise != null && loss.isEmpty()", "found != null"),
     VOTE_AFTER_A_REBOOT("replication/StoreLoader", "promise != null && loss.isEmpty()", "loss.isEmpty()"),
-    VOTE_FOR_A_SHORTER_LOG("replication/Voter", "Long.compare(ask.lastIndex(), history.log.lastIndex())", "0"),
+    VOTE_FOR_A_SHORTER_LOG("replication/PeerMessage", "Long.compare(lastIndex, otherIndex)", "0"),
     ANSWER_BEFORE_THE_SYNC("replication/Store", "return syncedIndex;", "return log.lastIndex();"),
     COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= history.membership.majority()", "holders >= 1"),
     RESEND_TAKES_EFFECT(

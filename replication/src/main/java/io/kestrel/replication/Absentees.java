@@ -1,0 +1,60 @@
+package io.kestrel.replication;
+
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps a node that may have forgotten a change of members out of an election by the roll from before it. "All members" of
+ * such a roll can be just bad disks and hosts that have left. The cluster's file is the only other evidence of who the
+ * members are. It can hold an election up, and never gives a vote.
+ */
+final class Absentees {
+    private record Heard(PeerMessage.AskVote ask, long atNs) {}
+
+    private final Platform platform;
+    private final Settings settings;
+    private final History history;
+    private final Map<Member, Heard> heard = new HashMap<>();
+
+    Absentees(Platform platform, Settings settings, History history) {
+        this.platform = platform;
+        this.settings = settings;
+        this.history = history;
+    }
+
+    /** A node that waits to join stands too, and so shows how far its log goes. */
+    void onPreVote(Member candidate, PeerMessage.AskVote ask) {
+        if (settings.members().contains(candidate)) {
+            heard.put(candidate, new Heard(ask, platform.nanoTime()));
+        }
+    }
+
+    /**
+     * The file's members without whom this node must not help to elect a log that ends so: those that are not asked, and
+     * may have a better one. One alone holds nothing up, since a majority of the roll has logged a single change.
+     */
+    List<Member> awaited(List<Member> electorate, long lastTerm, long lastIndex) {
+        if (history.store.isAdmitted() && !isJustFormatted()) {
+            return List.of();
+        }
+        List<Member> absent = settings.members().stream()
+                .filter(member -> !electorate.contains(member) && !isNoFurther(member, lastTerm, lastIndex))
+                .toList();
+        return absent.size() > 1 ? absent : List.of();
+    }
+
+    /** Such a node is admitted only on the operator's word that the file's members are a new group. */
+    boolean isJustFormatted() {
+        return history.store.isAdmitted() && history.log.lastIndex() == 0;
+    }
+
+    private boolean isNoFurther(Member member, long lastTerm, long lastIndex) {
+        Heard last = heard.get(member);
+        return last != null
+                && platform.nanoTime() - last.atNs < 2 * settings.stuckDiskNs()
+                && last.ask.compareLog(lastTerm, lastIndex) <= 0;
+    }
+}
