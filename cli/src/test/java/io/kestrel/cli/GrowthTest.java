@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.Connections;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Waiting;
+import io.kestrel.matching.MatchingMachine;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Growth;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
@@ -20,6 +23,7 @@ import io.kestrel.stream.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +163,49 @@ class GrowthTest {
 
             disks.goBackUnnoticed("oms-1-a", stale);
             local.run("up").failedWith(1, "changes-1 is stuck: ");
+        }
+    }
+
+    @Test
+    void aNewGroupGetsNoAccountsWhileOrdersThatCameAfterTheCheckTakeItsShare() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1");
+                Cluster cluster = local.open()) {
+            Path file = Cluster.fileIn(dir);
+            String text = Files.readString(file);
+            // Beside a neighbour with such a heap, matching takes the least memory on any host.
+            Files.writeString(file, text.replaceFirst("heap_mib = \\d+", "heap_mib = " + (1 << 20)));
+            local.ok("stop matching-1-a");
+            local.ok("start matching-1-a");
+            local.ok("await matching-1-a");
+            Files.writeString(file, text);
+            long share = (256 << 20) / MatchingMachine.WORST_BYTES_PER_ORDER / 2;
+            local.ok("capacity --table open_orders --rows 240000");
+            Path operatorsCopy = Files.writeString(dir.resolve("grown.toml"), text);
+            try (Cluster operators = Cluster.open(operatorsCopy)) {
+                Growth.describe(operators, "oms", List.of(), 0, 0);
+            }
+
+            int each = (int) share / 4 + 1;
+            for (int account = 1; account <= 4; account++) {
+                local.ok("deposit --asset 0 --amount 1000000 --account " + account + " --id cash-" + account);
+                try (TestTrader trader = new TestTrader(cluster, cluster.tradeKey(account))) {
+                    assertThat(trader.bid(1, 1, each)).isEqualTo(each);
+                }
+            }
+            Files.move(operatorsCopy, file, StandardCopyOption.ATOMIC_MOVE);
+            local.ok("format oms-2-a");
+
+            local.run("up").failedWith(1, "oms-1 holds " + 4 * each + " open orders, and its share is now " + share);
+            local.run("add-accounts --from 21 --to 22 --oms-group 2").failedWith(1, "oms-2 is not set up");
+            try (TestTrader trader = new TestTrader(cluster, cluster.tradeKey(1))) {
+                assertThat(trader.cancelAll(1)).isEqualTo(Outcome.ACCEPTED);
+            }
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.ok("orders --account 1").size() == 1))
+                    .isTrue();
+            local.ok("setup");
+            local.ok("add-accounts --from 21 --to 22 --oms-group 2");
         }
     }
 

@@ -1,9 +1,12 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.Membership;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.SharedScratchpad;
 import io.kestrel.protocol.Member;
@@ -132,6 +135,58 @@ class MaintenanceTest {
 
             assertThat(members(local, "bus-1")).hasSize(3).contains(moved);
         }
+    }
+
+    @Test
+    void aDeadMemberMovesBeforeALiveOneAndALeaverThatIsElectedMeanwhileGivesWay() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("");
+                Cluster first = local.open()) {
+            Path file = Cluster.fileIn(dir);
+            local.ok("stop bus-1-c");
+            move(local, "bus-1-b", 70);
+            local.run("members bus-1").failedWith(1, "bus-1 would have no majority while bus-1-b moves");
+            move(local, "bus-1-c", 71);
+            local.ok("members bus-1");
+
+            move(local, "bus-1-a", 72);
+            Files.writeString(file, Files.readString(file).replace("bus-1-a", "bus-1-d"));
+            try (Cluster edited = local.open()) {
+                new Membership(edited, step -> {
+                            if (step.startsWith("waiting for") || step.contains("bus-1-a at")) {
+                                elect(first, edited, "bus-1-a");
+                            }
+                        })
+                        .reconcile("bus-1");
+                assertThat(members(local, "bus-1"))
+                        .containsExactlyInAnyOrderElementsOf(edited.config().members("bus-1"));
+            }
+        }
+    }
+
+    private static void move(TestCluster local, String name, int portOffset) throws IOException {
+        Path file = Cluster.fileIn(local.dir());
+        String old = local.process(name).node().address().toString();
+        Files.writeString(file, Files.readString(file).replace(old, "127.0.0.1:" + (local.port() + portOffset)));
+    }
+
+    private static void elect(Cluster listing, Cluster edited, String leaver) {
+        assertThatNoException().isThrownBy(() -> {
+            assertThat(Await.until(TestCluster.PATIENCE, () -> {
+                        if (listing.status().node(leaver).leads()) {
+                            return true;
+                        }
+                        edited.status()
+                                .leader("bus-1")
+                                .ifPresent(leader -> edited.node(leader.name())
+                                        .controlAsync(
+                                                call -> new NodeMessage.TransferLeadership(call, leaver),
+                                                TestCluster.PATIENCE)
+                                        .handle((done, refused) -> true)
+                                        .join());
+                        return false;
+                    }))
+                    .isTrue();
+        });
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.kestrel.protocol.TimeInForce;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** One account, trading through the gateways a request at a time. */
 final class TestTrader implements AutoCloseable {
@@ -31,6 +32,14 @@ final class TestTrader implements AutoCloseable {
 
     Outcome buy(int instrument, long price, long quantity) {
         return await(trader.buy(instrument, price, quantity, TimeInForce.GTC)).outcome();
+    }
+
+    /** Sends this many bids for one lot at once, and returns how many were accepted. */
+    long bid(int instrument, long price, int count) {
+        var answers = Stream.generate(() -> trader.buy(instrument, price, 1, TimeInForce.GTC))
+                .limit(count)
+                .toList();
+        return answers.stream().filter(answer -> await(answer).isAccepted()).count();
     }
 
     Outcome sell(int instrument, long price, long quantity) {

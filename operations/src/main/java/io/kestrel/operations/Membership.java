@@ -29,31 +29,35 @@ import java.util.stream.Stream;
 public final class Membership {
     private static final Duration CHANGE = Duration.ofSeconds(60);
     private static final Duration ELECTION = Duration.ofSeconds(5);
+    private static final Duration HANDOVER = Duration.ofSeconds(15);
     private static final Duration INVITE = Duration.ofSeconds(15);
     private static final Duration CATCH_UP = Duration.ofMinutes(30);
 
     private final Cluster cluster;
     private final Consumer<String> progress;
-    private final Maintenance maintenance;
+    private String leaversRefusal = "";
 
     public Membership(Cluster cluster, Consumer<String> progress) {
         this.cluster = cluster;
         this.progress = progress;
-        this.maintenance = new Maintenance(cluster, progress);
     }
 
     /** Adds and moves members first, and removes once all that stay have caught up. After an interruption, run it again. */
     public void reconcile(String group) throws IOException {
+        if (!cluster.config().replicatedGroups().contains(group)) {
+            throw new IllegalArgumentException("the cluster has no replicated group named " + group);
+        }
         List<Member> wanted = cluster.config().members(group);
-        takeLeadershipFromLeavers(group);
         nameReplacementsIfLeaderless(group);
-        List<Member> logged = leaderOf(group).members();
+        NodeStatus first = leaderOf(group);
+        List<Member> logged = first.members();
         wanted.stream()
                 .filter(member -> !member.isNamedIn(logged))
                 .forEach(joiner -> JoinerNames.require(joiner.name(), group));
-        // A move leaves the group one short, so one that an interrupted run has left short is first made whole.
+        // A move leaves the group one short, so additions come first, and then the moves of members that are dead.
         for (Member member : wanted.stream()
-                .sorted(Comparator.comparing(each -> each.isNamedIn(logged)))
+                .sorted(Comparator.comparing((Member each) -> each.isNamedIn(logged))
+                        .thenComparing(each -> first.keepingUp().contains(each.name())))
                 .toList()) {
             if (!leaderOf(group).members().contains(member)) {
                 bringUp(cluster.process(member.name()));
@@ -62,7 +66,7 @@ public final class Membership {
                 }
                 catchUpOutside(group, member);
                 change(group, members -> with(members, member));
-                maintenance.awaitReady(member.name());
+                awaitReady(group, member.name());
             }
         }
         for (Member member : wanted) {
@@ -132,42 +136,46 @@ public final class Membership {
         DurableFiles.write(cluster.file(), text);
     }
 
-    /** A leader that the file no longer lists is known only to its followers. */
-    private void takeLeadershipFromLeavers(String group) throws IOException {
+    /** A leader that the file no longer lists is known only to its followers. One can be elected at any time. */
+    private ClusterStatus lookAndDeposeLeaver(String group) throws IOException {
         List<Member> wanted = cluster.config().members(group);
-        ClusterStatus status = cluster.status();
+        ClusterStatus status = Maintenance.unlessRefused(cluster.status(), group);
+        leaversRefusal = "";
         if (status.leader(group).isPresent()) {
-            return;
+            return status;
         }
         for (NodeState node : status.group(group)) {
             NodeStatus follower = node.replica();
-            if (follower != null && node.isHealthy()) {
+            if (follower != null
+                    && node.isHealthy()
+                    && follower.members().contains(node.config().member())) {
                 for (Member member : follower.members()) {
                     if (member.name().equals(follower.leader()) && !wanted.contains(member)) {
-                        cluster.connections()
-                                .node(member)
-                                .control(call -> new NodeMessage.TransferLeadership(call, node.name()), CHANGE);
-                        return;
+                        try {
+                            cluster.connections()
+                                    .node(member)
+                                    .control(call -> new NodeMessage.TransferLeadership(call, node.name()), ELECTION);
+                            return status;
+                        } catch (KestrelException e) {
+                            leaversRefusal = "; " + e.getMessage();
+                        }
                     }
                 }
             }
         }
+        return status;
     }
 
     /** After a power cut a group waits for all its members, so only a replacement can complete its election. */
     private void nameReplacementsIfLeaderless(String group) throws IOException {
         List<Member> wanted = cluster.config().members(group);
-        if (Await.until(
-                ELECTION,
-                () -> Maintenance.unlessRefused(cluster.status(), group)
-                        .leader(group)
-                        .isPresent())) {
+        if (Await.until(ELECTION, () -> lookAndDeposeLeaver(group).leader(group).isPresent())) {
             return;
         }
         Set<Member> named = new HashSet<>();
         // The survivors may still be starting.
         Await.until(CHANGE, () -> {
-            ClusterStatus status = cluster.status();
+            ClusterStatus status = lookAndDeposeLeaver(group);
             for (Member member : wanted) {
                 for (String survivor : waitingForAnother(status, group, member)) {
                     if (named.add(member)) {
@@ -216,6 +224,10 @@ public final class Membership {
                 certificates.issue(List.of(process.node()));
             }
             // It may still be running at its old address.
+            if (process.isRunning() && !Await.until(ELECTION, () -> !isNeeded(state.group(), name))) {
+                throw new KestrelException(state.group() + " would have no majority while " + name
+                        + " moves; first start or replace the members that are down");
+            }
             NodeProcess.stop(List.of(process));
             process.start();
         }
@@ -224,32 +236,62 @@ public final class Membership {
         }
     }
 
+    /** By the leader's word alone, since members that are yet to move are not where the file has them. */
+    private boolean isNeeded(String group, String name) throws IOException {
+        NodeStatus leader =
+                cluster.status().leader(group).map(NodeState::replica).orElse(null);
+        if (leader == null || !leader.keepingUp().contains(name)) {
+            return false;
+        }
+        long others = leader.members().stream()
+                .map(Member::name)
+                .filter(other -> !other.equals(name) && leader.keepingUp().contains(other))
+                .count();
+        return 2 * others <= leader.members().size();
+    }
+
     /** Until it has caught up, a new member would only raise the majority. A node that cannot hold the state never joins. */
     private void catchUpOutside(String group, Member joiner) throws IOException {
-        NodeProcess process = cluster.process(joiner.name());
-        boolean runsHere = process.isRunning();
         long committed = leaderOf(group).commitIndex();
         progress.accept("waiting for " + joiner.name() + " to catch up");
+        await(joiner.name(), "; it has not been made a member", () -> {
+            NodeStatus leader = leaderOf(group);
+            // A leader of an older release names nobody as keeping up, and takes no invitation.
+            return leader.keepingUp().isEmpty()
+                    || leader.members().contains(joiner)
+                    || (ask(group, leader, call -> new NodeMessage.Invite(call, joiner), INVITE)
+                            && hasApplied(cluster.status().node(joiner.name()), committed)
+                            && leader.keepingUp().contains(joiner.name()));
+        });
+    }
+
+    private void awaitReady(String group, String name) throws IOException {
+        long committed = leaderOf(group).commitIndex();
+        await(name, "", () -> {
+            ClusterStatus status = lookAndDeposeLeaver(group);
+            return hasApplied(status.node(name), committed)
+                    && status.keepingUp(group).contains(name);
+        });
+        progress.accept(name + " is ready");
+    }
+
+    private static boolean hasApplied(NodeState node, long index) {
+        NodeStatus own = node.replica();
+        return own != null && own.appliedIndex() >= index;
+    }
+
+    private void await(String name, String otherwise, Await.Condition caughtUp) throws IOException {
+        NodeProcess process = cluster.process(name);
+        boolean runsHere = process.isRunning();
         boolean ready = Await.until(CATCH_UP, () -> {
             if (runsHere && !process.isRunning()) {
                 throw process.exited();
             }
-            NodeStatus leader = leaderOf(group);
-            // A leader of an older release names nobody as keeping up, and takes no invitation.
-            if (leader.keepingUp().isEmpty() || leader.members().contains(joiner)) {
-                return true;
-            }
-            if (!ask(group, leader, call -> new NodeMessage.Invite(call, joiner), INVITE)) {
-                return false;
-            }
-            NodeStatus own = cluster.status().node(joiner.name()).replica();
-            return own != null
-                    && own.appliedIndex() >= committed
-                    && leader.keepingUp().contains(joiner.name());
+            return caughtUp.holds();
         });
         if (!ready) {
             throw new KestrelException("after " + CATCH_UP.toSeconds() + " s, "
-                    + cluster.status().node(joiner.name()).summary() + "; it has not been made a member");
+                    + cluster.status().node(name).summary() + otherwise);
         }
     }
 
@@ -257,12 +299,15 @@ public final class Membership {
     private void awaitCaughtUp(String group, String name) throws IOException {
         if (!cluster.status().keepingUp(group).contains(name)) {
             bringUp(cluster.process(name));
-            maintenance.awaitReady(name);
+            awaitReady(group, name);
         }
     }
 
     private NodeStatus leaderOf(String group) throws IOException {
-        return requireNonNull(maintenance.leaderOf(group).replica());
+        return Await.value(HANDOVER, () -> lookAndDeposeLeaver(group).leader(group))
+                .map(NodeState::replica)
+                .orElseThrow(() -> new KestrelException(
+                        "no leader of " + group + " answered" + leaversRefusal + "; see kestrel status"));
     }
 
     /** The leader refuses a change that would leave no majority keeping up. If it is lost meanwhile, the next is asked. */
@@ -283,7 +328,6 @@ public final class Membership {
             cluster.node(leader.name()).control(request, timeout);
             return true;
         } catch (KestrelException e) {
-            takeLeadershipFromLeavers(group);
             if (leaderOf(group).term() == leader.term()) {
                 throw e;
             }

@@ -29,6 +29,7 @@ public final class Setup {
         newcomers.copySettings();
         newcomers.copyRevocations();
         buses.finishSetup();
+        new SmallerShares(cluster).requireNewSharesFree();
         // Last, because a group that has its cap counts as ready for accounts.
         venue.shareSupplyCap();
         if (cluster.config().accounts() > 0) {

@@ -26,6 +26,25 @@ final class SmallerShares {
         }
     }
 
+    /**
+     * Orders may have come since {@link #requireRoom}. By the setup the logs have the smaller shares, so a group that fits
+     * its own now always will. A group without a supply cap is new.
+     */
+    void requireNewSharesFree() {
+        if (groups.stream().skip(1).allMatch(group -> group.venue().supplyCap() != 0)) {
+            return;
+        }
+        for (int number = 1; number <= groups.size(); number++) {
+            OmsReply.Capacities capacities = capacitiesOf(number);
+            long share = capacities.memory().matchingOrders();
+            if (share != 0 && openOrders(capacities) > share) {
+                throw new KestrelException("oms-" + number + " holds " + openOrders(capacities)
+                        + " open orders, and its share is now " + share
+                        + "; the new group can have no accounts until enough have closed and kestrel setup is run");
+            }
+        }
+    }
+
     private void requireSupplyFits(int number) {
         long cap = Long.MAX_VALUE / (groups.size() + 1);
         OmsCall.GetTotals next = new OmsCall.GetTotals(0, 0);
@@ -40,14 +59,22 @@ final class SmallerShares {
     }
 
     private void requireOrdersFit(int number) {
-        OmsReply.Capacities capacities =
-                groups.get(number - 1).query(new OmsCall.GetCapacities(), OmsReply.Capacities.class);
+        OmsReply.Capacities capacities = capacitiesOf(number);
         long room = capacities.memory().matchingOrders();
-        for (OmsReply.TableUse use : capacities.tables()) {
-            if (use.table() == Capacity.OPEN_ORDERS && room != 0) {
-                require(number, use.used(), "open orders", room * groups.size() / (groups.size() + 1));
-            }
+        if (room != 0) {
+            require(number, openOrders(capacities), "open orders", room * groups.size() / (groups.size() + 1));
         }
+    }
+
+    private OmsReply.Capacities capacitiesOf(int number) {
+        return groups.get(number - 1).query(new OmsCall.GetCapacities(), OmsReply.Capacities.class);
+    }
+
+    private static long openOrders(OmsReply.Capacities capacities) {
+        return capacities.tables().stream()
+                .filter(use -> use.table() == Capacity.OPEN_ORDERS)
+                .mapToLong(OmsReply.TableUse::used)
+                .sum();
     }
 
     private static void require(int number, long held, String what, long share) {
