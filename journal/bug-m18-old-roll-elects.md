@@ -1,0 +1,32 @@
+# M18: bad disks and hosts that had left elected a leader by an old roll
+
+**Fixed, except where the file is as old as the disk.** Found by models that tested members and storage.
+
+**How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
+
+| Change | Then | Seen |
+| --- | --- | --- |
+| One member grows to three | The founder reboots on its old disk | On real processes it led alone, and a confirmed deposit was gone |
+| Three grow to five beside a dead member | That one boots beside two old or empty disks | On real processes, 5 of 25 accepted orders were left |
+| Two hosts are replaced | Both boot on disks from before, beside the third member with an old, empty or formatted one | A leader, in the simulator |
+| One host is replaced | Its node starts without a reboot, beside a member that was formatted by mistake | A leader, in the simulator, here by a majority |
+
+**Cause.** An election by all is safe only if an intact member of that roll knows of any later one. [M17](bug-m17-joiner-commits-its-addition.md) has a majority of a roll log the next.
+After two changes that majority can be a minority of today's members, or have left, so it may lose its disks within the promise.
+
+**Fix.** The cluster's file is the only evidence outside the disk. A node that is not admitted, or is just formatted, gives no pre-vote and wins no election by all while two or more of its file's
+members are unaccounted for. One is accounted for if the candidate asks it, or if it has lately stood with no better log, as an empty node that waits to join does. A candidate names those
+that it asks, since an empty voter has no roll to judge by. A formatted node also votes only for a member of its file, as does a recovering one for a candidate of an older release.
+
+| Not built | Why not |
+| --- | --- |
+| A majority of the file | Three are a majority of five, so the second case would stay |
+| All of the file | After a power cut, one outdated address or one invited node would stop the group |
+| Dialling the file's members | Two links would share a name |
+
+**What is left.** If the file went back with the disk, the voters have just what they had before the change, when they had to elect a leader. Nothing that they can read tells the two apart.
+Nodes of 0.3.0 do not make the check.
+
+**Cost.** After reboots, a group also waits if a file is two members ahead of the log and they do not run, or two behind. The node's `NOTE` names them. A request for a vote has one more field.
+
+**Tests.** `MembersTest`, from `aFoundersOldDiskDoesNotLeadBesideTheGroupThatGrewFromIt` on. `norDoesOneWhoseFileWentBackWithItsDisk` is expected to fail.
