@@ -149,7 +149,12 @@ class MaintenanceTest {
             local.ok("members bus-1");
 
             move(local, "bus-1-a", 72);
-            Files.writeString(file, Files.readString(file).replace("bus-1-a", "bus-1-d"));
+            int http = first.config().node("bus-1-a").ports().http();
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace("bus-1-a", "bus-1-d")
+                            .replace("http_port = " + http, "http_port = " + (local.port() + 73)));
             try (Cluster edited = local.open()) {
                 new Membership(edited, step -> {
                             if (step.startsWith("waiting for") || step.contains("bus-1-a at")) {
