@@ -42,9 +42,13 @@ enum PlantedBug {
             "oms/ChangeWriter", "effects.forEach(", "effects.stream().skip(entry.number() % 32 == 0 ? 1 : 0).forEach("),
 
     STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED("replication/Applier", "if (lent && worker.isIdle())", "if (lent)"),
-    SNAPSHOT_OF_A_MACHINE_THAT_IS_LENT_OUT("replication/Replica", "if (applier.isAtRest())", "if (true)"),
     LATE_CHANGE_TAKES_EFFECT("oms/Administration", "recent.requireNotOvertaken(call);", ""),
     // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.
+    SNAPSHOT_OF_A_MACHINE_THAT_IS_LENT_OUT(
+            "replication/Replica",
+            "if (applier.isAtRest())",
+            "if (true)",
+            () -> new LentMachineTest().aSnapshotThatIsAskedForMeanwhileWaitsForTheDelivery()),
     RECOVERING_NODE_COUNTS_TOWARDS_A_COMMIT(
             "replication/Leader",
             "follower.standing.admitted() && follower.syncedIndex >= index",
