@@ -1,17 +1,14 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.Ledgers;
-import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.NameCopy;
 import io.kestrel.operations.Setup;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -77,31 +74,8 @@ final class ConsumerCommands {
         void run(Cluster cluster) throws IOException {
             requireOperators();
             long startId = committedId(send(cluster, new BusCall.Register(stream, name)));
-            if (!cluster.config().kafka().isEmpty()) {
-                awaitCopy(cluster);
-            }
+            NameCopy.await(cluster, stream, name, System.err::println);
             System.out.println(name + " holds " + stream + " after ID " + startId);
-        }
-
-        /** Kafka may lose the name with a tail until the stream's leader has logged it, or the margin has passed. */
-        private void awaitCopy(Cluster cluster) throws IOException {
-            Duration margin = Duration.ofMillis(cluster.config().tuning().trimMarginMs());
-            Optional<ClusterStatus.StreamState> first = cluster.status().stream(stream);
-            if (first.filter(ClusterStatus.StreamState::consumersKnown).isEmpty()) {
-                System.err.println(
-                        "waiting up to " + margin.toSeconds() + " s for a leader of " + stream + " to copy the name");
-            }
-            boolean copied = Await.until(
-                    margin,
-                    () -> cluster.status().stream(stream).stream()
-                            .flatMap(state -> state.consumers().stream())
-                            .anyMatch(cursor -> cursor.consumer().equals(name)));
-            if (!copied
-                    && send(cluster, new BusCall.Describe(stream)).consumers().stream()
-                            .noneMatch(cursor -> cursor.consumer().equals(name))) {
-                throw new KestrelException(
-                        name + " has been lost by Kafka, or retired, before a leader copied it. Register it again");
-            }
         }
     }
 

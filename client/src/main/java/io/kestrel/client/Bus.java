@@ -14,6 +14,11 @@ public interface Bus extends AutoCloseable {
     /** Registers, moves or retires a consumer, or describes a stream. Returns the positions after the call. */
     BusCall.Cursors call(BusCall call, Duration timeout);
 
+    /** Registers a consumer if it is new, and returns once the bus cannot forget it. */
+    default BusCall.Cursors register(String stream, String consumer, Duration timeout) {
+        return call(new BusCall.Register(stream, consumer), timeout);
+    }
+
     /** The ID before the first message after {@code id} that the bus holds: {@code id} itself, unless the bus lacks what follows. */
     default long idBeforeNext(String stream, long id, Duration timeout) {
         return Math.max(

@@ -35,7 +35,7 @@ public final class StreamConsumer implements AutoCloseable {
      * new; with a read key, an operator must have.
      */
     public static StreamConsumer open(Bus bus, String stream, String name) {
-        BusCall.Cursors cursors = bus.call(new BusCall.Register(stream, name), TIMEOUT);
+        BusCall.Cursors cursors = bus.register(stream, name, TIMEOUT);
         long committedId = cursors.consumers().stream()
                 .filter(cursor -> cursor.consumer().equals(name))
                 .findFirst()
@@ -46,7 +46,7 @@ public final class StreamConsumer implements AutoCloseable {
 
     /** The same, but reads after a position that was stored together with its effects. */
     public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
-        bus.call(new BusCall.Register(stream, name), TIMEOUT);
+        bus.register(stream, name, TIMEOUT);
         return new StreamConsumer(bus, stream, name, Chain.after(after));
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
@@ -11,17 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.GroupIdNotFoundException;
-import org.apache.kafka.common.errors.GroupNotEmptyException;
-import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
@@ -31,8 +25,6 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
  * a commit takes it further. For one thread.
  */
 final class Consumers implements AutoCloseable {
-    private static final Pattern OWN_METADATA = Pattern.compile("kestrel-id=([0-9]{1,18})");
-
     /** The row of a name that holds everything until its start is settled. */
     private static final byte[] JOINING = {2};
 
@@ -41,8 +33,13 @@ final class Consumers implements AutoCloseable {
 
     private static final String SIGHTING = ".sighting";
 
+    private static final String MARKER = ".marker";
+
     /** In place of a stream's name, since earlier releases take each of a stream's rows for a consumer. */
     private static final String REGISTRY = ".registry";
+
+    /** After a stream's name. The names whose rows lie before the offset in this one need no further copy. */
+    private static final String COPIED = ".copied" + Table.RISING;
 
     /** One consumer's start and position, what the tables have of that, its group's offset, and a sighting that the table lacks. */
     private record Place(
@@ -51,16 +48,18 @@ final class Consumers implements AutoCloseable {
             long id,
             OptionalLong keptId,
             Optional<OffsetAndMetadata> committed,
-            Optional<Sighting> unrecorded) {}
+            Optional<Sighting> unrecorded,
+            LossMarker marker,
+            boolean wentBack) {}
 
-    private final Brokers brokers;
+    private final GroupOffsets groups;
     private final KafkaSettings settings;
     private final Probe probe;
     private final Table names;
     private final Table positions;
 
     Consumers(Brokers brokers, Probe probe) {
-        this.brokers = brokers;
+        this.groups = new GroupOffsets(brokers);
         this.settings = brokers.settings();
         this.probe = probe;
         this.names = new Table(brokers, settings.names(), probe);
@@ -94,12 +93,17 @@ final class Consumers implements AutoCloseable {
         requireWanted.run();
         TopicPartition partition = settings.partition(stream);
         Probe.End end = probe.end(partition);
-        // A commit that crossed the name's retirement may have left these.
-        if (offsetsOf(stream, Set.of(consumer)).values().stream()
-                .flatMap(Optional::stream)
-                .anyMatch(offset -> ownIdIn(offset).isPresent())) {
-            deleteOffset(stream, consumer);
+        GroupOffsets.Held held = heldFor(stream, consumer);
+        LossMarker marker = markerOf(consumer, held, positions.of(stream));
+        if (held.offset()
+                .filter(offset -> GroupOffsets.ownIdIn(offset).isPresent())
+                .isPresent()) {
+            // A commit that crossed the name's retirement may have left it.
+            groups.delete(stream, consumer);
+        } else if (held.offset().isPresent() && marker.isLost()) {
+            moveOffset(stream, consumer, probe.startOffset(partition));
         }
+        mark(stream, consumer, marker, position);
         position.put(consumer, null);
         position.put(consumer + SIGHTING, Sighting.ofNoOffset(end.leaderEpoch()).bytes());
         name.put(consumer, JOINING);
@@ -128,31 +132,21 @@ final class Consumers implements AutoCloseable {
         name.put(consumer, null);
         position.put(consumer, null);
         position.put(consumer + SIGHTING, null);
-        deleteOffset(stream, consumer);
+        groups.delete(stream, consumer);
+        mark(stream, consumer, position);
     }
 
     /** The table comes first, so that {@link #preserve} never finds an offset ahead of it to copy late. */
     void commit(String stream, String consumer, long id, long nextOffset) {
         positions.put(stream, consumer, Table.rowOf(id));
         try {
-            commitOffset(brokers, stream, consumer, id, nextOffset);
+            groups.commit(stream, consumer, id, nextOffset);
         } catch (UnknownMemberIdException running) {
             throw new KestrelException(
                     "Kafka's group " + settings.name(consumer)
                             + " has running members, so nobody else may move its offset. Stop them first",
                     running);
         }
-    }
-
-    /** Records the ID itself, which stays right even if Kafka loses its tail and the offsets shift. */
-    static void commitOffset(Brokers brokers, String stream, String consumer, long id, long nextOffset) {
-        Brokers.await(brokers.admin()
-                .alterConsumerGroupOffsets(
-                        brokers.settings().name(consumer),
-                        Map.of(
-                                brokers.settings().partition(stream),
-                                new OffsetAndMetadata(nextOffset, "kestrel-id=" + id)))
-                .all());
     }
 
     /** A cursor is before the trim point if Kafka has lost what came between. Its reader then gets an error. */
@@ -168,14 +162,14 @@ final class Consumers implements AutoCloseable {
 
     /** How far each named consumer has committed, for one who will trim by it. So what an offset stood for is recorded first. */
     List<Registry.Name> named(String stream) {
-        return recordedPlaces(stream, positions.joinTurns(stream)).stream()
+        return recordedPlaces(stream, false).stream()
                 .map(place -> new Registry.Name(place.consumer, place.startId, place.id, 0))
                 .toList();
     }
 
     /** The same. */
     List<BusCall.Cursor> cursors(String stream) {
-        return cursorsOf(recordedPlaces(stream, positions.joinTurns(stream)));
+        return cursorsOf(recordedPlaces(stream, false));
     }
 
     /** See {@link Registrar}. */
@@ -185,6 +179,20 @@ final class Consumers implements AutoCloseable {
 
     void setRegistryVersion(String stream, long version) {
         names.put(REGISTRY, stream + Table.RISING, Table.rowOf(version));
+    }
+
+    /** Where in their table the names' rows lie. */
+    Map<String, Long> rowOffsets(String stream) {
+        return names.offsetsOf(stream);
+    }
+
+    /** Empty until the stream has had a leader that copies names. */
+    OptionalLong copiedOffset(String stream) {
+        return Table.idIn(names.of(REGISTRY).get(stream + COPIED));
+    }
+
+    void setCopiedOffset(String stream, long offset) {
+        names.put(REGISTRY, stream + COPIED, Table.rowOf(offset));
     }
 
     /** Puts back the names that have come or gone back since the table's version. */
@@ -202,15 +210,7 @@ final class Consumers implements AutoCloseable {
 
     /** Copies positions to the table, and mends a stock consumer's offset that has expired, or no longer leads to its place. */
     void preserve(String stream) {
-        Function<String, Table.Turn> turns = positions.joinTurns(stream);
-        for (Place place : recordedPlaces(stream, turns)) {
-            if (!place.keptId.equals(OptionalLong.of(place.id))) {
-                turns.apply(place.consumer).put(place.consumer, Table.rowOf(place.id));
-            }
-            if (!BusCall.isReserved(place.consumer)) {
-                mendOffset(stream, place);
-            }
-        }
+        recordedPlaces(stream, true);
     }
 
     @Override
@@ -236,6 +236,7 @@ final class Consumers implements AutoCloseable {
             if (ahead) {
                 position.put(consumer + SIGHTING, null);
                 moveOffset(stream, consumer, probe.offsetOf(settings.partition(stream), lost.id() + 1));
+                mark(stream, consumer, position);
             }
             name.put(consumer, Table.rowOf(lost.startId()));
         }
@@ -249,7 +250,10 @@ final class Consumers implements AutoCloseable {
         boolean lost = (place.committed.isPresent() || place.id > place.startId)
                 && offset < probe.startOffset(partition)
                 && trimmed(partition).id() <= place.id;
-        if (offset > nextOffset || lost) {
+        long ownId = place.committed
+                .map(held -> GroupOffsets.ownIdIn(held).orElse(0))
+                .orElse(0L);
+        if (offset > nextOffset || ownId > place.id || lost) {
             moveOffset(stream, place.consumer, nextOffset);
         }
     }
@@ -257,7 +261,7 @@ final class Consumers implements AutoCloseable {
     /** It names no ID, which the table has. It could land after the name has gone to another, whose cursor it must not raise. */
     private void moveOffset(String stream, String consumer, long nextOffset) {
         try {
-            commitOffset(brokers, stream, consumer, 0, nextOffset);
+            groups.commit(stream, consumer, 0, nextOffset);
         } catch (UnknownMemberIdException running) {
             // Only the group's members may commit for it now.
         }
@@ -272,34 +276,68 @@ final class Consumers implements AutoCloseable {
                 .orElse(Position.START);
     }
 
-    /** {@code turns} are from before the names are read, so no row lands after its name has been retired. */
-    private List<Place> recordedPlaces(String stream, Function<String, Table.Turn> turns) {
+    private List<Place> recordedPlaces(String stream, boolean sweep) {
+        // The turns are from before the names are read, so no row lands after its name has been retired.
+        Function<String, Table.Turn> turns = positions.joinTurns(stream);
         List<Place> places = places(stream);
-        places.forEach(place -> place.unrecorded.ifPresent(
-                seen -> turns.apply(place.consumer).put(place.consumer + SIGHTING, seen.bytes())));
+        places.forEach(place -> record(stream, place, turns.apply(place.consumer), sweep || place.marker.isLost()));
         return places;
+    }
+
+    private void record(String stream, Place place, Table.Turn turn, boolean mend) {
+        if (place.wentBack) {
+            mark(stream, place.consumer, place.marker, turn);
+        }
+        place.unrecorded.ifPresent(seen -> turn.put(place.consumer + SIGHTING, seen.bytes()));
+        if ((mend || place.wentBack) && !place.keptId.equals(OptionalLong.of(place.id))) {
+            turn.put(place.consumer, Table.rowOf(place.id));
+        }
+        if (mend && !BusCall.isReserved(place.consumer)) {
+            mendOffset(stream, place);
+            if (!place.wentBack && place.marker.recorded() > 0) {
+                // This ends a doubt, and keeps the marker from expiring.
+                groups.commitMarker(stream, place.consumer, place.marker.recorded());
+            }
+        }
+    }
+
+    private void mark(String stream, String consumer, Table.Turn position) {
+        mark(stream, consumer, markerOf(consumer, heldFor(stream, consumer), positions.of(stream)), position);
+    }
+
+    /** Follows whatever has taken an offset back. */
+    private void mark(String stream, String consumer, LossMarker last, Table.Turn position) {
+        if (!BusCall.isReserved(consumer)) {
+            groups.commitMarker(stream, consumer, last.next());
+            position.put(consumer + MARKER, Table.rowOf(last.next()));
+        }
     }
 
     private List<Place> places(String stream) {
         TopicPartition partition = settings.partition(stream);
         Map<String, byte[]> named = names.of(stream);
         int leaderEpoch = probe.end(partition).leaderEpoch();
-        Map<String, Optional<OffsetAndMetadata>> offsets = offsetsOf(stream, named.keySet());
+        Map<String, GroupOffsets.Held> offsets = groups.of(stream, named.keySet());
         Map<String, byte[]> kept = positions.of(stream);
         List<Place> places = new ArrayList<>();
-        offsets.forEach((name, committed) -> {
+        offsets.forEach((name, held) -> {
+            Optional<OffsetAndMetadata> committed = held.offset();
+            LossMarker marker = markerOf(name, held, kept);
             OptionalLong keptId = Table.idIn(kept.getOrDefault(name, named.get(name)));
             Optional<Sighting> recorded = Sighting.read(kept.get(name + SIGHTING));
             Sighting before = recorded.orElse(Sighting.ofNoOffset(leaderEpoch));
             Sighting seen = before.again(leaderEpoch);
             long id = keptId.orElse(0);
             if (committed.isPresent()) {
-                OptionalLong ownId = ownIdIn(committed.get());
+                // Once the marker is lost, an offset can take its consumer back but no further.
+                long mostId = marker.isLost() ? Math.max(id, before.id()) : Long.MAX_VALUE;
+                OptionalLong ownId = GroupOffsets.ownIdIn(committed.get());
                 if (ownId.isPresent()) {
-                    id = Math.max(id, ownId.getAsLong());
+                    id = Math.max(id, Math.min(mostId, ownId.getAsLong()));
                 } else {
-                    seen = before.next(probe, partition, committed.get(), leaderEpoch, id);
-                    id = seen.id();
+                    Sighting next = before.next(probe, partition, committed.get(), leaderEpoch, id);
+                    seen = next.id() > mostId ? seen : next;
+                    id = Math.min(mostId, next.id());
                 }
             } else if (Table.idIn(named.get(name)).isPresent()) {
                 // Kafka has dropped the offset, or a late copy of a retirement has.
@@ -315,38 +353,19 @@ final class Consumers implements AutoCloseable {
                     : Table.idIn(named.get(name)).orElse(0);
             Optional<Sighting> unrecorded =
                     Optional.of(seen).filter(now -> !BusCall.isReserved(name) && !recorded.equals(Optional.of(now)));
-            places.add(new Place(name, startId, Math.max(startId, id), keptId, committed, unrecorded));
+            id = Math.max(startId, id);
+            boolean wentBack = seen.offset() < before.offset() || id < keptId.orElse(0);
+            places.add(new Place(name, startId, id, keptId, committed, unrecorded, marker, wentBack));
         });
         return places;
     }
 
-    private Map<String, Optional<OffsetAndMetadata>> offsetsOf(String stream, Set<String> consumers) {
-        TopicPartition partition = settings.partition(stream);
-        var wanted = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-        var answers = brokers.admin()
-                .listConsumerGroupOffsets(consumers.stream().collect(Collectors.toMap(settings::name, name -> wanted)));
-        Map<String, Optional<OffsetAndMetadata>> offsets = new TreeMap<>();
-        for (String name : consumers) {
-            var committed = Brokers.await(answers.partitionsToOffsetAndMetadata(settings.name(name)));
-            offsets.put(name, Optional.ofNullable(committed.get(partition)));
-        }
-        return offsets;
+    private GroupOffsets.Held heldFor(String stream, String consumer) {
+        return requireNonNull(groups.of(stream, Set.of(consumer)).get(consumer));
     }
 
-    private void deleteOffset(String stream, String consumer) {
-        try {
-            Brokers.await(brokers.admin()
-                    .deleteConsumerGroupOffsets(settings.name(consumer), Set.of(settings.partition(stream)))
-                    .all());
-        } catch (GroupIdNotFoundException | GroupSubscribedToTopicException | GroupNotEmptyException ignored) {
-            // It never committed, or is still running. An offset without a name holds nothing.
-        }
-    }
-
-    /** Empty for a stock consumer's commit. */
-    private static OptionalLong ownIdIn(OffsetAndMetadata committed) {
-        Matcher own = OWN_METADATA.matcher(committed.metadata());
-        return own.matches() ? OptionalLong.of(Long.parseLong(own.group(1))) : OptionalLong.empty();
+    private static LossMarker markerOf(String consumer, GroupOffsets.Held held, Map<String, byte[]> kept) {
+        return new LossMarker(Table.idIn(kept.get(consumer + MARKER)).orElse(0), held.marker());
     }
 
     private static List<BusCall.Cursor> cursorsOf(List<Place> places) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -155,6 +156,44 @@ public final class KafkaBus implements Bus {
                 return commit(commit, known);
             }
             return consumers.describe(stream);
+        });
+    }
+
+    /** Kafka may lose a name with a tail until its stream's leader has logged it. */
+    @Override
+    public BusCall.Cursors register(String stream, String consumer, Duration timeout) {
+        call(new BusCall.Register(stream, consumer), timeout);
+        long endNs = System.nanoTime() + timeout.toNanos();
+        while (uncopiedRow(stream, consumer, timeout).isPresent()) {
+            if (System.nanoTime() - endNs > 0) {
+                throw new KestrelException(
+                        "no leader of " + stream + " has copied the name " + consumer + " in " + timeout.toMillis()
+                                + " ms, so Kafka could still lose it. Try again, or run register-consumer");
+            }
+            LockSupport.parkNanos(RETRY_NS);
+        }
+        // The leader may have put back a position that Kafka had lost.
+        return call(new BusCall.Describe(stream), timeout);
+    }
+
+    /** The offset of a name's row, if its stream's leaders copy names and have yet to copy that. Fails if the name has gone. */
+    public OptionalLong uncopiedRow(String stream, String consumer, Duration timeout) {
+        return retry(timeout, () -> {
+            long copiedOffset = consumers.copiedOffset(stream).orElse(Long.MAX_VALUE);
+            Long row = consumers.rowOffsets(stream).get(consumer);
+            if (row == null) {
+                throw new KestrelException(
+                        consumer + " has been lost by Kafka, or retired, before a leader copied it. Register it again");
+            }
+            return row < copiedOffset ? OptionalLong.empty() : OptionalLong.of(row);
+        });
+    }
+
+    /** For a row that Kafka has held for the trim margin, beyond which it may lose no tail. */
+    public void waiveCopy(String stream, long rowOffset, Duration timeout) {
+        retry(timeout, () -> {
+            consumers.setCopiedOffset(stream, rowOffset + 1);
+            return true;
         });
     }
 

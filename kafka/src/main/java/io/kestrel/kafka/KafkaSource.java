@@ -127,8 +127,8 @@ final class KafkaSource implements Source {
         long id = consumedId.get();
         boolean due = id > committedId || (id > 0 && System.nanoTime() - committedNs > RECOMMIT_NS);
         if (due && wanted != null) {
-            Consumers.commitOffset(
-                    brokers, stream, consumer, id, landmarks.offsetAfter(id).orElse(0));
+            new GroupOffsets(brokers)
+                    .commit(stream, consumer, id, landmarks.offsetAfter(id).orElse(0));
             committedId = id;
             committedNs = System.nanoTime();
         }

@@ -2,7 +2,10 @@ package io.kestrel.kafka;
 
 import io.kestrel.stream.Registry;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +27,28 @@ final class Registrar {
     }
 
     /**
-     * Whether the names that have just been read are all that there are, and logged where the rules allow. If not, the next round will have them.
+     * The names, if they are all that there are, and logged where the rules allow. If not, the next round will have them.
      *
      * @param sweep whether it is time to log cursors that have only risen
      */
-    boolean vouchFor(List<Registry.Name> names, Publication session, boolean sweep) throws InterruptedException {
+    Optional<List<Registry.Name>> names(Publication session, boolean sweep) throws InterruptedException {
+        OptionalLong copiedOffset = consumers.copiedOffset(stream);
+        // These come first, so that the names have all that they stand for.
+        Map<String, Long> rows = consumers.rowOffsets(stream);
+        List<Registry.Name> names = consumers.named(stream);
+        Predicate<String> isNew = name -> rows.getOrDefault(name, -1L) >= copiedOffset.orElse(Long.MAX_VALUE);
+        if (!vouchFor(names, isNew, session, sweep)) {
+            return Optional.empty();
+        }
+        long readOffset = rows.values().stream().mapToLong(row -> row + 1).max().orElse(0);
+        if (readOffset > copiedOffset.orElse(0) && (logged || copiedOffset.isPresent())) {
+            consumers.setCopiedOffset(stream, readOffset);
+        }
+        return Optional.of(names);
+    }
+
+    private boolean vouchFor(List<Registry.Name> names, Predicate<String> isNew, Publication session, boolean sweep)
+            throws InterruptedException {
         if (!session.equals(asked)) {
             Optional<Registry> kept = session.keep(Registry.unseen(stream));
             if (kept.isEmpty()) {
@@ -43,8 +63,9 @@ final class Registrar {
             consumers.recall(latest);
             return false;
         }
-        List<Registry.Name> next =
-                names.stream().map(name -> dated(name, version + 1)).toList();
+        List<Registry.Name> next = names.stream()
+                .map(name -> dated(name, isNew.test(name.consumer()), version + 1))
+                .toList();
         boolean changed =
                 next.size() < latest.names().size() || next.stream().anyMatch(name -> name.version() > version);
         if (changed) {
@@ -57,10 +78,11 @@ final class Registrar {
         return !session.isOver();
     }
 
-    /** A name keeps its version while its cursor only rises. */
-    private Registry.Name dated(Registry.Name name, long newVersion) {
+    /** A name keeps its version while its cursor only rises, and it is not registered anew. */
+    private Registry.Name dated(Registry.Name name, boolean isNew, long newVersion) {
         long version = latest.names().stream()
-                .filter(old -> old.consumer().equals(name.consumer())
+                .filter(old -> !isNew
+                        && old.consumer().equals(name.consumer())
                         && old.startId() == name.startId()
                         && old.id() <= name.id())
                 .map(Registry.Name::version)

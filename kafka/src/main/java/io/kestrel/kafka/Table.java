@@ -42,12 +42,14 @@ final class Table implements AutoCloseable {
     private final Brokers brokers;
     private final TopicPartition partition;
     private final Probe probe;
-    private final NavigableMap<String, byte[]> rows = new TreeMap<>();
+    private final NavigableMap<String, Row> rows = new TreeMap<>();
     private long nextOffset;
     private long readNs;
     private long readConnections;
     private long writtenOffset = -1;
     private @Nullable Writing writing;
+
+    private record Row(long offset, ByteBuffer value) {}
 
     private record Writing(Topics.Topic topic, BrokerLink link) {}
 
@@ -59,12 +61,12 @@ final class Table implements AutoCloseable {
 
     /** By consumer, in the order of their names. After a {@link #put}, it has every row that was written before that. */
     Map<String, byte[]> of(String stream) {
-        catchUp();
-        String prefix = stream + "/";
-        Map<String, byte[]> values = new TreeMap<>();
-        rows.subMap(prefix, prefix + Character.MAX_VALUE)
-                .forEach((key, value) -> values.put(key.substring(prefix.length()), value));
-        return values;
+        return read(stream, row -> row.value.array());
+    }
+
+    /** Where those rows lie. */
+    Map<String, Long> offsetsOf(String stream) {
+        return read(stream, Row::offset);
     }
 
     /** Null deletes. A copy of this write can land at any later time; see {@link Turn} for one that cannot. */
@@ -132,6 +134,15 @@ final class Table implements AutoCloseable {
         return new SimpleRecord(RecordBatch.NO_TIMESTAMP, key.getBytes(StandardCharsets.UTF_8), value);
     }
 
+    private <T> Map<String, T> read(String stream, Function<Row, T> part) {
+        catchUp();
+        String prefix = stream + "/";
+        Map<String, T> parts = new TreeMap<>();
+        rows.subMap(prefix, prefix + Character.MAX_VALUE)
+                .forEach((key, row) -> parts.put(key.substring(prefix.length()), part.apply(row)));
+        return parts;
+    }
+
     private void catchUp() {
         long endOffset = probe.stableOffset(partition);
         boolean stale = endOffset <= writtenOffset;
@@ -156,8 +167,11 @@ final class Table implements AutoCloseable {
             } else {
                 rows.merge(
                         key,
-                        Utils.toArray(record.value()),
-                        (old, next) -> key.endsWith(RISING) && Arrays.compareUnsigned(old, next) > 0 ? old : next);
+                        new Row(record.offset(), ByteBuffer.wrap(Utils.toArray(record.value()))),
+                        (old, next) -> key.endsWith(RISING)
+                                        && Arrays.compareUnsigned(old.value.array(), next.value.array()) > 0
+                                ? old
+                                : next);
             }
             return true;
         });

@@ -94,11 +94,11 @@ final class TopicKeeper implements AutoCloseable {
         if (!tablesSound) {
             return;
         }
-        List<Registry.Name> names = consumers.named(stream);
-        if (!registrar.vouchFor(names, session, sweep)) {
+        Optional<List<Registry.Name>> names = registrar.names(session, sweep);
+        if (names.isEmpty()) {
             return;
         }
-        cursors = names.stream()
+        cursors = names.get().stream()
                 .map(name -> new BusCall.Cursor(name.consumer(), name.id()))
                 .toList();
         long consumedId = Consumers.lowest(cursors);

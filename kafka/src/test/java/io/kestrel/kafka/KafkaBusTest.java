@@ -151,7 +151,7 @@ class KafkaBusTest extends KafkaScenario {
         publish(leader, 20);
         bus.prepare(TIMEOUT);
         try (var brokers = new Brokers(settings)) {
-            assertThat(new Topics(brokers).notesOn(STREAM)).isEmpty();
+            await(() -> new Topics(brokers).notesOn(STREAM).isEmpty(), () -> "every broker to have the setting");
         }
     }
 

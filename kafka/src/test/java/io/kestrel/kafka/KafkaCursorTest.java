@@ -322,6 +322,27 @@ class KafkaCursorTest extends KafkaScenario {
         assertThat(cursors()).containsExactly(new BusCall.Cursor("risk", 50));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "reused"})
+    void aConsumerOpensOnlyOnceALeaderHasCopiedItsRegistration(String name) {
+        register("known");
+        register("reused");
+        try (Leader first = leader(1)) {
+            await(() -> !first.consumers().isEmpty(), () -> "its first look");
+        }
+        retire("reused");
+
+        var opening = CompletableFuture.runAsync(
+                () -> StreamConsumer.open(bus, STREAM, name).close(),
+                call -> Brokers.daemon("open", call).start());
+
+        await(() -> cursors().contains(new BusCall.Cursor(name, 0)), () -> "Kafka to have the name");
+        StreamConsumer.open(bus, STREAM, "known").close();
+        assertThat(opening).isNotDone();
+        leader(2);
+        assertThat(opening).succeedsWithin(TIMEOUT);
+    }
+
     @Test
     void theTablesRememberATurnByTheBrokersClock() {
         register("risk");

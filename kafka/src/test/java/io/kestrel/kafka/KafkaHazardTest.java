@@ -12,10 +12,7 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Registry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,15 +53,12 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
-class KafkaHazardTest extends KafkaScenario {
+class KafkaHazardTest extends LoneBrokerScenario {
     private static final Relay NETWORK = new Relay();
     private static final String TRANSACTION_LOG = "__transaction_state-0";
     private static final String SETTINGS = "inter.broker.listener.name=CLIENTS\n";
 
     private static LocalKafka broker;
-
-    @TempDir
-    Path scratch;
 
     KafkaHazardTest() {
         super(broker);
@@ -217,6 +211,8 @@ class KafkaHazardTest extends KafkaScenario {
         Leader next = leader(8, log);
         publish(next, 400);
         await(() -> !next.consumers().isEmpty(), () -> "its first look");
+        // Its next sweep would delete the start of the topic.
+        next.close();
         commitOffset("risk", lostOffset);
 
         assertThat(idBeforeFirstRecordOf("risk")).isBetween(190L, 200L);
@@ -299,6 +295,26 @@ class KafkaHazardTest extends KafkaScenario {
                         new BusCall.Cursor("reused", 0))
                 .noneMatch(cursor -> cursor.consumer().equals("gone"));
         expectFailure("K16", () -> assertThat(next.consumers()).contains(new BusCall.Cursor("unseen", 0)));
+    }
+
+    @Test
+    void aNameThatIsRetiredAndRegisteredBetweenTwoLooksIsCopiedAgain() throws IOException {
+        List.of("risk", "gone", "stays").forEach(name -> bus.call(new BusCall.Register(STREAM, name), TIMEOUT));
+        Leader first = leader(1);
+        await(() -> !first.consumers().isEmpty(), () -> "its first look");
+        first.close();
+        bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT);
+        copy(settings.names().toString());
+        bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
+        bus.call(new BusCall.Retire(STREAM, "gone"), TIMEOUT);
+        Leader second = successorOf(first, 2);
+        second.close();
+
+        restartWithCopiesOf(settings.names().toString());
+
+        List<BusCall.Cursor> held = successorOf(second, 3).consumers();
+        assertThat(held).contains(new BusCall.Cursor("risk", 0));
+        expectFailure("K20", () -> assertThat(held).doesNotContain(new BusCall.Cursor("gone", 0)));
     }
 
     @Test
@@ -634,47 +650,25 @@ class KafkaHazardTest extends KafkaScenario {
         return endOffset;
     }
 
+    /** Returns after its first look at the names. */
+    private Leader successorOf(Leader last, long term) {
+        Leader next = node(1, term);
+        next.registry.set(last.registry.get());
+        next.fence();
+        await(() -> !next.consumers().isEmpty(), () -> "its first look");
+        return next;
+    }
+
     private Leader leader(long term, Bookmarks log) {
         Leader leader = node(1, term);
         leader.bookmarks = log;
         return leader.fence();
     }
 
-    private long cursorOf(String consumer) {
-        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).consumers().stream()
-                .filter(cursor -> cursor.consumer().equals(consumer))
-                .findFirst()
-                .orElseThrow()
-                .id();
-    }
-
-    private long idBeforeFirstRecordOf(String consumer) {
-        try (var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name(consumer)))) {
-            stock.assign(List.of(settings.partition(STREAM)));
-            return ByteBuffer.wrap(stock.poll(TIMEOUT).iterator().next().value())
-                    .getLong(1);
-        }
-    }
-
     private static AclBinding allow(AclOperation operation, ResourceType type, String name, PatternType pattern) {
         return new AclBinding(
                 new ResourcePattern(type, name, pattern),
                 new AccessControlEntry("User:CLIENTS", "*", operation, AclPermissionType.ALLOW));
-    }
-
-    /** Keeps a partition's log as it is now. */
-    private void copy(String partition) throws IOException {
-        Files.copy(broker.segmentOf(1, partition), scratch.resolve(partition));
-    }
-
-    /** A power cut, after which these partitions are as they were and the others have lost nothing. */
-    private void restartWithCopiesOf(String... partitions) throws IOException {
-        broker.kill(1);
-        for (String partition : partitions) {
-            Files.copy(scratch.resolve(partition), broker.segmentOf(1, partition), StandardCopyOption.REPLACE_EXISTING);
-        }
-        broker.start(1);
-        broker.awaitBrokers();
     }
 
     private List<ProducerState> producers() {

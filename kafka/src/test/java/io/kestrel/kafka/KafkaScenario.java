@@ -23,6 +23,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,9 +160,18 @@ abstract class KafkaScenario {
 
     static void await(BooleanSupplier condition, Supplier<String> what) {
         long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
+        while (true) {
+            RetriableException notYet = null;
+            try {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+            } catch (RetriableException e) {
+                // Brokers learn of a topic or a leader one by one.
+                notYet = e;
+            }
             if (System.nanoTime() - deadlineNs > 0) {
-                throw new AssertionError("still waiting for " + what.get());
+                throw new AssertionError("still waiting for " + what.get(), notYet);
             }
             LockSupport.parkNanos(5_000_000);
         }

@@ -79,12 +79,13 @@ final class Leader implements Receiver.Session, AutoCloseable {
         return CompletableFuture.supplyAsync(() -> consumedId, loop).join();
     }
 
+    /** On the loop, since they are empty for an instant of each new fence. */
     List<BusCall.Cursor> consumers() {
-        return receiver.consumers();
+        return CompletableFuture.supplyAsync(receiver::consumers, loop).join();
     }
 
     List<String> alarms() {
-        return receiver.alarms();
+        return CompletableFuture.supplyAsync(receiver::alarms, loop).join();
     }
 
     List<String> notes() {

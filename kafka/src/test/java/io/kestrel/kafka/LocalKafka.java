@@ -132,12 +132,19 @@ public final class LocalKafka implements AutoCloseable {
                 .collect(Collectors.joining(","));
     }
 
-    /** It comes in as the brokers do, past any relay. */
+    /** It comes in as the brokers do, past any relay. Nobody repeats its calls, so it has Kafka's own long timeouts. */
     public Admin admin() {
+        var settings = adminSettings();
+        settings.remove("request.timeout.ms");
+        settings.remove("default.api.timeout.ms");
+        return Admin.create(settings);
+    }
+
+    private Map<String, Object> adminSettings() {
         String peers = IntStream.rangeClosed(1, count)
                 .mapToObj(broker -> "127.0.0.1:" + peerPort(broker))
                 .collect(Collectors.joining(","));
-        return Admin.create(new KafkaSettings(peers, "test", Map.of(), 0).forAdmin());
+        return new HashMap<>(new KafkaSettings(peers, "test", Map.of(), 0).forAdmin());
     }
 
     public void start(int broker) throws IOException {
@@ -173,7 +180,7 @@ public final class LocalKafka implements AutoCloseable {
     /** Waits until every broker serves. */
     public void awaitBrokers() {
         long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
-        try (Admin admin = admin()) {
+        try (Admin admin = Admin.create(adminSettings())) {
             while (serving(admin) < count) {
                 if (System.nanoTime() - deadlineNs > 0
                         || !running.values().stream().allMatch(Process::isAlive)) {

@@ -8,6 +8,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.NameCopy;
 import io.kestrel.operations.NewBuses;
 import io.kestrel.operations.Setup;
 import io.kestrel.protocol.Block;
@@ -34,6 +35,7 @@ public final class BusRepair {
     private final Cluster cluster;
     private final Maintenance maintenance;
     private final Consumer<String> report;
+    private final List<BusCall.Register> registered = new ArrayList<>();
 
     public BusRepair(Cluster cluster, Consumer<String> report) {
         this.cluster = cluster;
@@ -49,8 +51,9 @@ public final class BusRepair {
             // The setup registers the ledgers of today, which need not be those of the backup.
             stream.consumers().stream()
                     .filter(name -> !Ledgers.isCursor(name) && !BusHolds.isHold(name))
-                    .forEach(name -> cluster.bus().call(new BusCall.Register(stream.name(), name), TIMEOUT));
+                    .forEach(name -> registered.add(new BusCall.Register(stream.name(), name)));
         }
+        registered.forEach(name -> cluster.bus().call(name, TIMEOUT));
     }
 
     /** Repairs every stream that it can, and then fails if any is left. */
@@ -110,7 +113,13 @@ public final class BusRepair {
         }
     }
 
-    private void vouchFor(String stream) {
+    private void vouchFor(String stream) throws IOException {
+        // A leader copies names only while it publishes.
+        for (BusCall.Register name : registered) {
+            if (name.stream().equals(stream)) {
+                NameCopy.await(cluster, stream, name.consumer(), report);
+            }
+        }
         if (cluster.bus() instanceof KafkaBus kafka) {
             kafka.audit(stream, TIMEOUT).fault().ifPresent(fault -> {
                 throw new KestrelException(fault + ". No record can be taken out of a topic: wait until it is"
