@@ -49,7 +49,8 @@ final class Table implements AutoCloseable {
     private long writtenOffset = -1;
     private @Nullable Writing writing;
 
-    private record Row(long offset, ByteBuffer value) {}
+    @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+    private record Row(long offset, byte[] value) {}
 
     private record Writing(Topics.Topic topic, BrokerLink link) {}
 
@@ -61,7 +62,7 @@ final class Table implements AutoCloseable {
 
     /** By consumer, in the order of their names. After a {@link #put}, it has every row that was written before that. */
     Map<String, byte[]> of(String stream) {
-        return read(stream, row -> row.value.array());
+        return read(stream, Row::value);
     }
 
     /** Where those rows lie. */
@@ -167,11 +168,9 @@ final class Table implements AutoCloseable {
             } else {
                 rows.merge(
                         key,
-                        new Row(record.offset(), ByteBuffer.wrap(Utils.toArray(record.value()))),
-                        (old, next) -> key.endsWith(RISING)
-                                        && Arrays.compareUnsigned(old.value.array(), next.value.array()) > 0
-                                ? old
-                                : next);
+                        new Row(record.offset(), Utils.toArray(record.value())),
+                        (old, next) ->
+                                key.endsWith(RISING) && Arrays.compareUnsigned(old.value, next.value) > 0 ? old : next);
             }
             return true;
         });
