@@ -15,9 +15,11 @@ A reader of a table also went on from its last offset if the table had grown bac
 
 `register-consumer` returns once the leader shows the name, which it does only after logging it, or once Kafka still has it after the trim margin, as on the built-in bus.
 
-**Open.** A name that the Java client registers by itself has no copy for a quarter of a second, or as long as its stream has no publishing leader. That client talks only to Kafka, and knows
-neither the margin nor whether the cluster runs. For the same reason it believes what Kafka says until the leader is back. Other names go back with a copy of Kafka: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
+`StreamConsumer` talks only to Kafka, so it waits for [the leader's word in the table](bug-k20-registration-without-a-copy.md), and refuses to open if none comes in 30 s.
 
-**Cost.** `register-consumer` takes `trim_margin_ms` while the stream is not being published. One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
+**Open.** Nothing waits in a bare `Bus.call(Register)`, which the setup needs before there is any leader. Nor does the Java client on a stream whose table shows no leader under rules 4, which may be an earlier release's.
+It also believes what Kafka says of a name that it still has, until the leader is back. Other names go back with a copy of Kafka: their consumers get repeats, and one that was retired since holds the trim again, where `status` names it.
+
+**Cost.** `register-consumer` takes `trim_margin_ms` while the stream is not being published, and the Java client cannot then open under a new name by itself. One log entry for each stream every 5 s while its cursors move, one for each change of names, and one for each fence.
 
 **Tests.** In `KafkaHazardTest`: `aNameThatKafkaHasLostIsPutBack...`, whose end expects the open case to fail, and `aTableThatHasLostItsTail...`. `KafkaClusterTest.aGroupRemembersThroughASnapshot...`.

@@ -108,6 +108,30 @@ class KafkaClusterTest {
     }
 
     @Test
+    void aNameThatIsConfirmedByTheMarginOpensWithNoLeaderAndNoOtherNewOneDoes(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            Cluster.create(test.dir(), layout(test.port()).replicas(1)).close();
+            Path file = Cluster.fileIn(test.dir());
+            test.ok("up");
+            test.ok("register-consumer --stream " + RESULTS + " first");
+            // This returns after the leader's word on the first has reached Kafka.
+            test.ok("register-consumer --stream " + RESULTS + " second");
+            test.ok("down");
+            Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
+            try (Cluster cluster = test.open()) {
+                cluster.bus().call(new BusCall.Register(RESULTS, "risk"), TestCluster.PATIENCE);
+                assertThatThrownBy(() -> cluster.bus().register(RESULTS, "risk", Duration.ofSeconds(10)))
+                        .hasMessageContaining("no leader of " + RESULTS + " has copied the name risk");
+
+                test.ok("register-consumer --stream " + RESULTS + " risk");
+
+                assertThat(cluster.bus().register(RESULTS, "risk", TestCluster.PATIENCE).consumers())
+                        .contains(new BusCall.Cursor("risk", 0));
+            }
+        }
+    }
+
+    @Test
     void noCommandCallsATopicWithARepeatCleanAndAnEmptiedOneIsRefilled(@TempDir Path folder) throws IOException {
         try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
                 Cluster cluster = test.open();

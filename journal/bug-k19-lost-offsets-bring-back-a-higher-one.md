@@ -1,0 +1,29 @@
+# K19: a power cut brought back a consumer's older and higher offset
+
+Found by a model that tested this release on real brokers. Its script was lost, and another model staged it again from a short note. **Two cases are open.**
+
+**How it showed.** Three consumers read 268 results, committed and were retired. Two of the names were registered again, and told that they held the stream after ID 0.
+The brokers then lost the tail of their groups' offsets, and the third was registered. All three were counted at 268, and got none of those results and no error. One used the Java client.
+In a test, a stock consumer that had been reset from ID 80 to 20 was back at 80 in the same way.
+
+**Cause.** Kestrel took an older offset to be a lower one, which costs only repeats. That is false after a retirement or a reset. The offset that returns looks like a new commit: Kafka gives no time with it.
+A reset also reached the consumer's row in `positions` only with the next sweep, so a group that lost all its offsets within 5 s was put back at its old place.
+
+**Fix.** After a registration, a retirement, or a step back that a leader sees, Kestrel commits a rising number for a second group, and then records it in `positions`, which is synced (`LossMarker`).
+That group's name has the hash code of the consumer's, so Kafka keeps both in one log. If the number is behind the record, the step may have been lost too.
+The offset then counts no further than the consumer was known to be. In its next round the leader moves it back there, and commits the number again. A step back reaches `positions` at once.
+
+| Option | Why not |
+| --- | --- |
+| Doubt an offset when the topic's leader epoch has changed | The offsets' brokers need not be the topic's, and a mere change of leader would cause repeats |
+| Doubt the very offset that was taken back | A consumer that reads to the end of an idle topic commits it again |
+| Ask where the epochs of `__consumer_offsets` end, or have it synced | It takes rights to a topic that all users of a Kafka share |
+| Commit the number in the consumer's own group | Kafka refuses that while the group has members |
+
+**Open.** A stock consumer asks only Kafka where to start, and its offset cannot be moved while it runs. So one that starts before a leader has moved it back goes on from the higher offset.
+A reset that no leader has seen before it is lost leaves no trace anywhere.
+
+**Cost.** One more group for each name and stream, with a commit every 5 s, and a row that outlives its name. If a power cut takes the number, what a stopped stock consumer has committed since a leader last looked is repeated.
+So it is if the number expires, when a stream has had no leader, or a name has been retired, for `offsets.retention.minutes`.
+
+**Tests.** `KafkaLostOffsetsTest`, whose `aResetThatALeaderHasSeen...` expects both open cases to fail, and `LossMarkerTest`.
