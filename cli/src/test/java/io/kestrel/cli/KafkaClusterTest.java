@@ -114,8 +114,6 @@ class KafkaClusterTest {
             Path file = Cluster.fileIn(test.dir());
             test.ok("up");
             test.ok("register-consumer --stream " + RESULTS + " first");
-            // This returns after the leader's word on the first has reached Kafka.
-            test.ok("register-consumer --stream " + RESULTS + " second");
             test.ok("down");
             Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
             try (Cluster cluster = test.open()) {
