@@ -123,7 +123,9 @@ class KafkaClusterTest {
 
                 test.ok("register-consumer --stream " + RESULTS + " risk");
 
-                assertThat(cluster.bus().register(RESULTS, "risk", TestCluster.PATIENCE).consumers())
+                assertThat(cluster.bus()
+                                .register(RESULTS, "risk", TestCluster.PATIENCE)
+                                .consumers())
                         .contains(new BusCall.Cursor("risk", 0));
             }
         }
