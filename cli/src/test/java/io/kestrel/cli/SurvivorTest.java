@@ -1,8 +1,11 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Backfill;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.recovery.Survivor;
@@ -16,41 +19,108 @@ import io.kestrel.protocol.Position;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.Rehearsal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The nodes are scripted, since no real election can be put between two requests of one command. */
+/** Whom a survivor is compared with. The nodes are scripted, since no real election can be put between two requests of one command. */
 class SurvivorTest {
-    @Test
-    void aSurvivorIsComparedWithALeaderThatIsElectedMeanwhile(@TempDir Path dir) throws IOException {
-        try (TestCluster local = new TestCluster(dir);
-                Cluster cluster =
-                        Cluster.create(dir, new Layout().port(local.port()).replicas(1));
-                EventLoop loop = EventLoop.server(
-                        "nodes", cluster.secrets().keys(), Tls.NONE, event -> {}, Throwable::printStackTrace)) {
-            for (String name : List.of("oms-1-a", "matching-1-a", "bus-1-a")) {
-                NodeConfig node = cluster.config().node(name);
-                loop.call(() -> {
-                    loop.network().listen(node.address(), 1 << 16, new Scripted(node));
-                    return node;
-                });
-            }
+    private final TestCluster local;
+    private final Cluster cluster;
+    private final EventLoop loop;
+    private final List<String> said = new ArrayList<>();
+    private volatile boolean busElects;
 
-            assertThatThrownBy(new Survivor(cluster, "matching-1-a", line -> {})::examine)
-                    .hasMessageContaining("results-1: IDs 1 to 7, which bus-1 has received");
+    SurvivorTest(@TempDir Path dir) throws IOException {
+        local = new TestCluster(dir);
+        cluster = Cluster.create(dir, new Layout().port(local.port()).replicas(3));
+        loop = EventLoop.server("nodes", cluster.secrets().keys(), Tls.NONE, event -> {}, Throwable::printStackTrace);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        loop.close();
+        cluster.close();
+        local.close();
+    }
+
+    @Test
+    void aLeaderThatIsElectedMeanwhile() {
+        start(1, "oms-1-a", "oms-1-b", "matching-1-a", "bus-1-a", "bus-1-b");
+        busElects = true;
+
+        assertThatThrownBy(() -> examine("matching-1-a"))
+                .hasMessageContaining("results-1: IDs 1 to 7, which bus-1 has received");
+    }
+
+    @Test
+    void anEmptyMemberDoesNotSpeakForSilentOnes() throws IOException {
+        start(1, "oms-1-a", "matching-1-a", "bus-1-a", "bus-1-b");
+        start(0, "matching-1-c");
+
+        assertThatThrownBy(() -> examine("oms-1-a")).hasMessageContaining("Start matching-1-b");
+
+        Files.writeString(cluster.file(), ClusterEdits.withoutNode(Files.readString(cluster.file()), "matching-1-b"));
+        examine("oms-1-a");
+        assertThat(said).anyMatch(line -> line.startsWith("CANNOT BE KNOWN") && line.contains("bus-1-c"));
+    }
+
+    @Test
+    void aStoppedLedger() throws SQLException {
+        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "bus-1-a", "bus-1-b");
+        postThreeTrades();
+
+        assertThatThrownBy(() -> examine("oms-1-a"))
+                .hasMessageContaining("trades-1: IDs 1 to 3, which ledger-2 has received");
+    }
+
+    @Test
+    void tradesThatOnlyALedgerHasMayComeFromResultsThatMatchingLacks() throws SQLException {
+        start(1, "oms-1-a", "oms-1-b", "matching-1-a", "bus-1-a", "bus-1-b");
+        postThreeTrades();
+
+        assertThatThrownBy(() -> examine("matching-1-a")).hasMessageContaining("ledger-2 has trades-1, IDs 1 to 3");
+    }
+
+    private void postThreeTrades() throws SQLException {
+        try (var database =
+                new Backfill(cluster.config().node("ledger-2"), cluster.config().id(), "trades-1")) {
+            database.skipTo(new Position(3, 3));
         }
     }
 
-    /** A member with no leader and an empty log. That of the bus is elected just before it is asked to rehearse, and then shows results. */
-    private static final class Scripted implements Link.Listener {
+    private void examine(String name) throws IOException {
+        try (Cluster now = local.open()) {
+            new Survivor(now, name, said::add).examine();
+        }
+    }
+
+    private void start(long lastIndex, String... names) {
+        for (String name : names) {
+            NodeConfig node = cluster.config().node(name);
+            loop.call(() -> {
+                loop.network().listen(node.address(), 1 << 16, new Scripted(node, lastIndex));
+                return node;
+            });
+            cluster.node(name).status(TestCluster.PATIENCE);
+        }
+    }
+
+    /** A member with no leader and no messages. If the bus elects, it does so just before a rehearsal, and then shows results. */
+    private final class Scripted implements Link.Listener {
         private final NodeConfig node;
+        private final long lastIndex;
         private boolean leads;
 
-        Scripted(NodeConfig node) {
+        Scripted(NodeConfig node, long lastIndex) {
             this.node = node;
+            this.lastIndex = lastIndex;
         }
 
         @Override
@@ -62,7 +132,7 @@ class SurvivorTest {
             if (request instanceof NodeMessage.GetStatus) {
                 send(link, new NodeMessage.Status(status()));
             } else if (request instanceof NodeMessage.Rehearse rehearse) {
-                leads = node.group().equals("bus-1");
+                leads = busElects && node.group().equals("bus-1");
                 var nothing = new Rehearsal.Findings(new Positions(List.of(), List.of(), List.of(), 0), List.of());
                 send(
                         link,
@@ -84,7 +154,7 @@ class SurvivorTest {
                     leads ? node.name() : "",
                     "",
                     List.of(node.member()),
-                    0,
+                    lastIndex,
                     0,
                     0,
                     0,

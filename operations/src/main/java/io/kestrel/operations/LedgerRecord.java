@@ -1,5 +1,6 @@
 package io.kestrel.operations;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Copies;
 import io.kestrel.ledger.LedgerClient;
@@ -7,12 +8,16 @@ import io.kestrel.ledger.Ledgers;
 import io.kestrel.ledger.Piece;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.ledger.StoredRecord;
+import io.kestrel.protocol.Position;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The record as an operator reads it. For one thread. */
 public final class LedgerRecord implements RecordSource, AutoCloseable {
+    private static final Duration START = Duration.ofSeconds(30);
+
     private final List<StoredRecord> stored = new ArrayList<>();
     private final Copies copies;
 
@@ -23,7 +28,7 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
         }
         List<RecordSource> sources = new ArrayList<>();
         for (NodeConfig ledger : Ledgers.all(cluster.config())) {
-            if (Ports.isLocal(ledger) && !cluster.process(ledger.name()).isRunning() && !Ports.isListening(ledger)) {
+            if (isStoppedHere(cluster, ledger)) {
                 stored.add(new StoredRecord(ledger, cluster.config().id()));
             } else {
                 sources.add(new LedgerClient(cluster.node(ledger.name())));
@@ -31,6 +36,37 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
         }
         sources.addAll(stored);
         copies = new Copies(sources);
+    }
+
+    /** Where one ledger's copy of a stream ends. Throws a {@link KestrelException} if it cannot be read. */
+    public static Position endIn(Cluster cluster, NodeConfig ledger, String stream) throws IOException {
+        // One that is starting gets time to listen.
+        Await.until(START, () -> !cluster.process(ledger.name()).isRunning() || Ports.isListening(ledger));
+        if (!isStoppedHere(cluster, ledger)) {
+            return endIn(new LedgerClient(cluster.node(ledger.name())), stream);
+        }
+        try (StoredRecord database = new StoredRecord(ledger, cluster.config().id())) {
+            return database.isAbsent() ? Position.START : endIn(database, stream);
+        }
+    }
+
+    private static Position endIn(RecordSource source, String stream) {
+        long lastId = source.lastId(stream);
+        if (lastId == 0) {
+            return Position.START;
+        }
+        Piece last = source.read(stream, lastId - 1);
+        if (last instanceof Piece.Held held) {
+            return held.block().last();
+        }
+        if (last instanceof Piece.Missing missing) {
+            return missing.gap().to();
+        }
+        throw new KestrelException("its database has gone back from ID " + lastId + " of " + stream);
+    }
+
+    private static boolean isStoppedHere(Cluster cluster, NodeConfig ledger) throws IOException {
+        return Ports.isLocal(ledger) && !cluster.process(ledger.name()).isRunning() && !Ports.isListening(ledger);
     }
 
     @Override

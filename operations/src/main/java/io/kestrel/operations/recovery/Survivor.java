@@ -11,8 +11,6 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
-import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -27,11 +25,9 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -89,7 +85,7 @@ public final class Survivor {
         }
         boolean agrees = status.lastIndex() == 0
                 || tails().isEmpty()
-                || rehearse(member.name(), tails()).contradicted().isEmpty();
+                || rehearse(cluster, member.name(), tails()).contradicted().isEmpty();
         if (!agrees) {
             report.accept(member.name() + " will not lead: its log gives other messages than were published."
                     + " If no leader is elected, stop it and empty its folder");
@@ -110,7 +106,7 @@ public final class Survivor {
                     "Senders will refill the bus. If it is behind a trim point, or has lost consumers, run repair-bus.");
         } else {
             requireNoBetterMember(status, node.status(CALL));
-            askOthers(status);
+            others.putAll(new Witnesses(cluster, name, report).ask(status));
             Positions own = requireNothingMissing();
             if (Streams.kind(group).equals("oms")) {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
@@ -207,8 +203,11 @@ public final class Survivor {
 
     private List<Position> contradicted(String stream, List<Position> probes) {
         return rehearse(
+                        cluster,
                         name,
-                        probes.stream().map(probe -> tailAt(stream, probe)).toList())
+                        probes.stream()
+                                .map(probe -> Witnesses.tailAt(stream, probe))
+                                .toList())
                 .contradicted()
                 .stream()
                 .map(NodeStatus.Input::tail)
@@ -221,10 +220,6 @@ public final class Survivor {
                 .flatMap(other -> other.inputs().stream())
                 .filter(input -> wiring.outputsOf(group).contains(input.name()))
                 .toList();
-    }
-
-    private static NodeStatus.Input tailAt(String stream, Position position) {
-        return new NodeStatus.Input(stream, position, new Epoch("", 0, 0), 0);
     }
 
     /** Logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
@@ -249,7 +244,7 @@ public final class Survivor {
 
     /** Returns where its log leads. */
     private Positions requireNothingMissing() throws IOException {
-        Rehearsal.Findings own = rehearse(name, tails());
+        Rehearsal.Findings own = rehearse(cluster, name, tails());
         requireEveryGroupInTheFile(own.positions());
         List<String> missing = new ArrayList<>();
         others.forEach((other, theirs) -> {
@@ -298,86 +293,7 @@ public final class Survivor {
                 });
     }
 
-    private void askOthers(ClusterStatus status) throws IOException {
-        for (String other : cluster.config().replicatedGroups()) {
-            if (!Streams.kind(other).equals(Streams.kind(group))) {
-                askThroughAnElection(status, other);
-            }
-        }
-        for (NodeState ledger : status.group(NodeConfig.LEDGER)) {
-            if (ledger.role().equals("serving")) {
-                others.put(
-                        ledger.name(), Positions.of(cluster.node(ledger.name()).status(CALL)));
-            }
-        }
-        if (!cluster.config().kafka().isEmpty()) {
-            askKafka();
-        }
-    }
-
-    /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
-    private void askThroughAnElection(ClusterStatus status, String other) throws IOException {
-        try {
-            askGroup(status, other);
-        } catch (KestrelException e) {
-            if (!String.valueOf(e.getMessage()).endsWith(other + " has a leader")) {
-                throw e;
-            }
-            askGroup(
-                    Await.value(
-                                    CALL,
-                                    () -> Optional.of(cluster.status())
-                                            .filter(now -> now.leader(other).isPresent()))
-                            .orElseThrow(() -> new KestrelException(
-                                    "the leader of " + other + " does not answer yet; run this again", e)),
-                    other);
-        }
-    }
-
-    /** A group with no leader has not applied its log. Whatever input is in that log, its sender had committed. */
-    private void askGroup(ClusterStatus status, String other) {
-        List<NodeState> answering = status.group(other).stream()
-                .filter(member -> member.replica() != null)
-                .toList();
-        if (answering.isEmpty()) {
-            throw new KestrelException(
-                    "no member of " + other + " answers, and " + name + " must be compared with it; start one");
-        }
-        status.leader(other)
-                .ifPresentOrElse(
-                        leader ->
-                                others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
-                        () -> answering.forEach(member -> others.put(
-                                member.name(),
-                                withoutGuests(
-                                        other,
-                                        rehearse(member.name(), List.of()).positions()))));
-    }
-
-    /** A publish key may have given its stream the name of one that never goes to the bus. */
-    private static Positions withoutGuests(String holder, Positions held) {
-        Predicate<String> own = stream -> !Streams.kind(holder).equals("bus") || !BusCall.isGuestStream(stream);
-        return new Positions(
-                held.inputs().stream().filter(input -> own.test(input.name())).toList(),
-                held.outputs().stream()
-                        .filter(output -> own.test(output.stream()))
-                        .toList(),
-                held.revoked(),
-                0);
-    }
-
-    private void askKafka() {
-        List<NodeStatus.Input> tails = new ArrayList<>();
-        List<Positions.Output> held = new ArrayList<>();
-        for (String stream : cluster.config().publishedStreams()) {
-            BusCall.Cursors topic = cluster.bus().call(new BusCall.Describe(stream), CALL);
-            tails.add(tailAt(stream, topic.tail()));
-            held.add(new Positions.Output(stream, topic.trimmed(), topic.tail()));
-        }
-        others.put("Kafka", new Positions(tails, held, List.of(), 0));
-    }
-
-    private Rehearsal.Findings rehearse(String member, List<NodeStatus.Input> tails) {
+    static Rehearsal.Findings rehearse(Cluster cluster, String member, List<NodeStatus.Input> tails) {
         return Rehearsal.Findings.CODEC.decode(
                 cluster.node(member).control(call -> new NodeMessage.Rehearse(call, tails), REHEARSAL));
     }

@@ -1,0 +1,196 @@
+package io.kestrel.operations.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.Ledgers;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.LedgerRecord;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.Positions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Asks the other groups, Kafka and the ledgers what they hold, to compare a survivor with. Silence never counts as holding nothing. */
+final class Witnesses {
+    private static final Duration CALL = Duration.ofSeconds(30);
+
+    private final Cluster cluster;
+    private final String name;
+    private final String group;
+    private final Consumer<String> report;
+    private final Map<String, Positions> others = new TreeMap<>();
+
+    Witnesses(Cluster cluster, String survivor, Consumer<String> report) {
+        this.cluster = cluster;
+        this.name = survivor;
+        this.group = cluster.config().node(survivor).group();
+        this.report = report;
+    }
+
+    /** What each holds, by the name to give in a message. */
+    Map<String, Positions> ask(ClusterStatus status) throws IOException {
+        for (String other : cluster.config().replicatedGroups()) {
+            if (!Streams.kind(other).equals(Streams.kind(group))) {
+                askThroughAnElection(status, other);
+            }
+        }
+        for (NodeConfig ledger : Ledgers.all(cluster.config())) {
+            askLedger(ledger);
+        }
+        if (!cluster.config().kafka().isEmpty()) {
+            askKafka();
+        }
+        if (Streams.kind(group).equals("matching")) {
+            others.forEach((holder, held) -> held.inputs().forEach(input -> requireSenderHolds(status, holder, input)));
+        }
+        return others;
+    }
+
+    /** A trade comes from a result. Only the order management that settled it can show that the survivor has that result. */
+    private void requireSenderHolds(ClusterStatus status, String holder, NodeStatus.Input input) {
+        String stream = input.name();
+        if (!Streams.kind(stream).equals("trades")) {
+            return;
+        }
+        String oms = "oms-" + Streams.source(stream);
+        long heldId = status.group(oms).stream()
+                .flatMap(member -> Stream.ofNullable(others.get(member.name())))
+                .mapToLong(member -> member.output(stream).last().id())
+                .max()
+                .orElse(Long.MAX_VALUE);
+        // A group with a leader has all its trades, and may have made more since it was asked.
+        if (!others.containsKey(oms) && input.tail().id() > heldId) {
+            throw new KestrelException(holder + " has " + stream + ", "
+                    + Wiring.range(heldId, input.tail().id())
+                    + ", which the members of " + oms + " lack, so nothing shows that " + name
+                    + " has their results. Start a member that has them, or restore the cluster from a backup.");
+        }
+    }
+
+    private void askLedger(NodeConfig ledger) throws IOException {
+        List<NodeStatus.Input> tails = new ArrayList<>();
+        try {
+            for (String stream : Ledgers.streams(cluster.config())) {
+                if (Ledgers.posting(cluster.config(), stream).contains(ledger)) {
+                    tails.add(tailAt(stream, LedgerRecord.endIn(cluster, ledger, stream)));
+                }
+            }
+        } catch (KestrelException e) {
+            throw new KestrelException(e.getMessage() + "\n" + mustAnswer(ledger.name(), ledger.name()), e);
+        }
+        others.put(ledger.name(), new Positions(tails, List.of(), List.of(), 0));
+    }
+
+    private String mustAnswer(String witness, String silent) {
+        return name + " must be compared with " + witness + ". Start " + silent
+                + ", on an empty folder where the disk is lost. Leave a node whose host is gone for good out of this command's"
+                + " copy of the cluster's file.";
+    }
+
+    /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
+    private void askThroughAnElection(ClusterStatus status, String other) throws IOException {
+        try {
+            askGroup(status, other);
+        } catch (KestrelException e) {
+            if (!String.valueOf(e.getMessage()).endsWith(other + " has a leader")) {
+                throw e;
+            }
+            askGroup(
+                    Await.value(
+                                    CALL,
+                                    () -> Optional.of(cluster.status())
+                                            .filter(now -> now.leader(other).isPresent()))
+                            .orElseThrow(() -> new KestrelException(
+                                    "the leader of " + other + " does not answer yet; run this again", e)),
+                    other);
+        }
+    }
+
+    /** A group with no leader has not applied its log. Whatever input is in that log, its sender had committed. */
+    private void askGroup(ClusterStatus status, String other) {
+        List<NodeState> answering = status.group(other).stream()
+                .filter(member -> member.replica() != null)
+                .toList();
+        if (answering.isEmpty()) {
+            throw new KestrelException(
+                    "no member of " + other + " answers, and " + name + " must be compared with it; start one");
+        }
+        if (status.leader(other).isEmpty()) {
+            requireEnoughLogs(other, status.group(other));
+        }
+        status.leader(other)
+                .ifPresentOrElse(
+                        leader ->
+                                others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
+                        () -> answering.forEach(member -> others.put(
+                                member.name(),
+                                withoutGuests(
+                                        other,
+                                        Survivor.rehearse(cluster, member.name(), List.of())
+                                                .positions()))));
+    }
+
+    /** Each commit is in a majority of the logs, to which an empty replacement does not belong. */
+    private void requireEnoughLogs(String other, List<NodeState> members) {
+        String silent = members.stream()
+                .filter(member -> member.replica() == null)
+                .map(NodeState::name)
+                .collect(Collectors.joining(", "));
+        if (silent.isEmpty()) {
+            return;
+        }
+        long logs = members.stream()
+                .flatMap(member -> Stream.ofNullable(member.replica()))
+                .filter(member -> member.lastIndex() > 0)
+                .count();
+        if (2 * logs <= members.size()) {
+            throw new KestrelException(mustAnswer(other, silent));
+        }
+        report.accept("CANNOT BE KNOWN: whether " + other + " has more on " + silent + ", which did not answer.");
+    }
+
+    /** A publish key may have given its stream the name of one that never goes to the bus. */
+    private static Positions withoutGuests(String holder, Positions held) {
+        Predicate<String> own = stream -> !Streams.kind(holder).equals("bus") || !BusCall.isGuestStream(stream);
+        return new Positions(
+                held.inputs().stream().filter(input -> own.test(input.name())).toList(),
+                held.outputs().stream()
+                        .filter(output -> own.test(output.stream()))
+                        .toList(),
+                held.revoked(),
+                0);
+    }
+
+    private void askKafka() {
+        List<NodeStatus.Input> tails = new ArrayList<>();
+        List<Positions.Output> held = new ArrayList<>();
+        for (String stream : cluster.config().publishedStreams()) {
+            BusCall.Cursors topic = cluster.bus().call(new BusCall.Describe(stream), CALL);
+            tails.add(tailAt(stream, topic.tail()));
+            held.add(new Positions.Output(stream, topic.trimmed(), topic.tail()));
+        }
+        others.put("Kafka", new Positions(tails, held, List.of(), 0));
+    }
+
+    static NodeStatus.Input tailAt(String stream, Position position) {
+        return new NodeStatus.Input(stream, position, new Epoch("", 0, 0), 0);
+    }
+}
