@@ -10,5 +10,13 @@ After that, 0.3.0's order management and bus stopped at every start.
 
 **Test.** `UpgradeTest.itsBackupRestores`.
 
-**Open.** A model that tested this fix interrupted a restore on the folders of 0.3.0 once it had started the bus. The second run stops only the nodes that it has started itself,
-so the bus ran on with the old rules until a restart. It was shown once. No fix has been tried, and it has no test yet.
+**A second bug, from that fix.** A model that tested it interrupted a restore on the folders of 0.3.0 once it had started the bus. The second run stops only the nodes that it has started itself,
+so the bus ran on with the old rules. Order management stayed up too, and the second run then refused: "a restore needs these nodes stopped".
+
+Such a node's standard input is now a pipe from the command. When that closes, even by SIGKILL, order management ends, and so does a bus on older rules (`AskedNodes`).
+The next restore waits for them. `KilledRestoreTest` failed before and passes now.
+
+| Option that lost | Why |
+| --- | --- |
+| A shutdown hook in the command | It misses SIGKILL. And the command runs on beside its hook, so it could take the stopped group for lost and store a plan without its revocations |
+| The next `restore` or `up` stops what is left | A bus that a restore started may serve for months. One failed question would stop it |

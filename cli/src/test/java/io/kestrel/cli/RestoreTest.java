@@ -138,6 +138,11 @@ class RestoreTest {
 
             local.run(restore).failedWith(1, "holds changes-2, whose group");
             local.ok("down");
+            // Order management's log shows the group too, and so does the record.
+            local.run(restore + " --bus-lost").failedWith(1, "the cluster has oms-2 and matching-2");
+            new Disks(local, dir).erase("oms-1-a");
+            local.run(restore + " --bus-lost").failedWith(1, "has posted for oms-2");
+            new Disks(local, dir).erase("ledger-1");
             local.ok(restore + " --bus-lost");
             local.ok("up");
             local.ok("repair-bus");

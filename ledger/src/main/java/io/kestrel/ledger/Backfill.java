@@ -22,6 +22,11 @@ public final class Backfill implements AutoCloseable {
         return tables.in(stream, PostedStream::cursor);
     }
 
+    /** The highest order-management group of which the database has posted this kind of stream, or 0. */
+    public int lastOmsGroup() throws SQLException {
+        return tables.in(stream, PostedStream::lastOmsGroup);
+    }
+
     /** Adds whatever the database lacks of an {@link Export}, through a position. */
     public void load(InputStream export, Position last) throws IOException, SQLException {
         Export.read(export, last, piece -> {

@@ -79,6 +79,11 @@ final class PostedStream {
                 .orElseThrow(() -> new SQLException("the cursor of " + stream + " has been deleted"));
     }
 
+    int lastOmsGroup() throws SQLException {
+        String query = "SELECT COALESCE(MAX(oms_group), 0) FROM " + cursors + " WHERE id > 0";
+        return Sql.list(connection, query, row -> row.getInt(1)).get(0);
+    }
+
     List<Gap> gaps() throws SQLException {
         return gaps.all();
     }

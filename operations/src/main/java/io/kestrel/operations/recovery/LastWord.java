@@ -6,6 +6,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
@@ -65,6 +66,10 @@ final class LastWord {
                                         .filter(leader -> busLost || isAtRest(group.getKey(), leader.positions()))
                                         .isPresent());
                 leaderAtEnd(group.getKey(), true).ifPresent(leader -> heard.put(group.getKey(), leader));
+            }
+            if (!heard.isEmpty()) {
+                // What a group that the file lacks has done would be undone unnamed.
+                new LoggedGroups(cluster).requireInFile();
             }
             return heard;
         } finally {

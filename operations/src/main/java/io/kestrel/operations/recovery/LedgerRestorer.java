@@ -85,6 +85,18 @@ public final class LedgerRestorer {
         });
     }
 
+    /** Statements would lack the trades of a group that is left out. */
+    void requireEveryGroupInTheFile() throws IOException {
+        forEachStream((name, stream, database) -> {
+            int posted = database.lastOmsGroup();
+            if (posted > config.groups("oms")) {
+                throw new KestrelException(
+                        name + "its database has posted for oms-" + posted
+                                + " too, which the cluster's file lacks. Nothing was changed; restore with a file that has that group.");
+            }
+        });
+    }
+
     private void fill(String name, Manifest.Published saved, Backfill database) throws IOException, SQLException {
         long postedId = database.cursor().id();
         if (backup.hasRecordOf(saved.name())) {

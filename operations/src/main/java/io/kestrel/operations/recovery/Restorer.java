@@ -63,6 +63,7 @@ public final class Restorer {
         List<NodeConfig> nodes = stoppedNodes(old);
         LedgerRestorer ledgers = new LedgerRestorer(old, backup, report);
         ledgers.requireUnspent(plan);
+        ledgers.requireEveryGroupInTheFile();
         new PlanAge(old, plan).requireCurrent();
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
         generations.reserve(plan);
@@ -202,7 +203,10 @@ public final class Restorer {
                 Stream.concat(old.revoked().stream(), plan.revoked().stream().filter(Identity::reachesReplicas))
                         .distinct()
                         .toList(),
-                plan.generation());
+                plan.generation(),
+                List.of(),
+                // With these a leader gives a new Kafka the consumers' names before it trims.
+                old.registries());
     }
 
     /** No sender holds these any more, and other consumers may not have read them. */

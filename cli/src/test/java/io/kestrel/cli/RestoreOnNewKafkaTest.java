@@ -1,0 +1,46 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.kafka.LocalKafka;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BusCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreOnNewKafkaTest {
+    @Test
+    void theRestoredLeadersRegisterTheBackupsConsumersAgain(@TempDir Path dir) throws IOException {
+        try (var kafka = LocalKafka.on(Files.createDirectories(dir.resolve("kafka")), 1);
+                var test = new TestCluster(dir.resolve("cluster"))) {
+            kafka.startAll(false, "auto.create.topics.enable=false\n");
+            test.up("--replicas 1 --kafka " + kafka.bootstrap());
+            test.ok("register-consumer --stream results-1 risk");
+            test.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            test.ok("down");
+            try (Cluster cluster = test.open()) {
+                KafkaBus bus = (KafkaBus) cluster.bus();
+                bus.deleteTopics(TestCluster.PATIENCE);
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> bus.existingStreams(TestCluster.PATIENCE).isEmpty()))
+                        .isTrue();
+            }
+            new Disks(test, dir).erase("oms-1-a");
+
+            test.ok("restore --bus-lost --accept-data-loss --from " + dir.resolve("backup"));
+            test.ok("up");
+
+            test.awaitStatus(
+                    "the name to be put back",
+                    status -> status.stream("results-1")
+                            .filter(results -> results.consumers().contains(new BusCall.Cursor("risk", 0)))
+                            .isPresent());
+        }
+    }
+}
