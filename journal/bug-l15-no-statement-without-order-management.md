@@ -7,6 +7,9 @@ Found by a model that tested the fix of [T2](bug-t2-revoked-key-after-restart.md
 **Cause.** A ledger that hears no order management cannot tell an outage from being cut off, and in the second case the key may have been revoked. It used to go by its own record,
 and so served revoked keys, which is the worse fault.
 
+**After a restart it needs `oms-1`.** A model showed on real processes that a ledger which starts while `oms-1` is down refuses read keys, although `oms-2` leads. `RevokedKeys` must have read the first group's list once;
+from then on any group will do. That was kept: a group that was added later lacks the older revocations until `setup` has copied them, so its word alone could let a revoked key in.
+
 **What could close it.** A revocation succeeds only once the bus has it too, so the bus's leader could vouch for keys meanwhile. That needs a new query, and would not help on Kafka. It was not built.
 
-**Test.** The assertion in `SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` that is expected to fail.
+**Tests.** The assertions in `SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` and `FirstGroupTest.aLedgerThatStartsWhile...` that are expected to fail.

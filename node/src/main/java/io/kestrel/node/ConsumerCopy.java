@@ -6,6 +6,7 @@ import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsCall.NamedConsumer;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.replication.Lag;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
@@ -34,6 +35,7 @@ final class ConsumerCopy {
     private final int busGroup;
     private final boolean active;
     private final ReplicaView replica;
+    private final Lag lag;
     private final Host host;
     private final Proposer proposer;
     private final Supplier<Caller> dial;
@@ -60,7 +62,7 @@ final class ConsumerCopy {
             int busGroup,
             boolean active,
             boolean mayBeOld,
-            ReplicaView replica,
+            Lag lag,
             Host host,
             Proposer proposer,
             Supplier<Caller> dial,
@@ -68,7 +70,8 @@ final class ConsumerCopy {
             long nowNs) {
         this.busGroup = busGroup;
         this.active = active;
-        this.replica = replica;
+        this.replica = lag.replica();
+        this.lag = lag;
         this.host = host;
         this.proposer = proposer;
         this.dial = dial;
@@ -142,21 +145,25 @@ final class ConsumerCopy {
         if (caller.unanswered() > 0 || confirming) {
             return;
         }
-        if (nowNs - checkedNs >= (recalled && (copied != null || unsupported) ? RECHECK_NS : RECALL_NS)) {
+        long number = replies.lastNumber();
+        // The rules that keep a copy may have started since the last answer.
+        if ((unsupported && comparedNumber != number)
+                || nowNs - checkedNs >= (recalled && (copied != null || unsupported) ? RECHECK_NS : RECALL_NS)) {
             checkedNs = nowNs;
-            ask(caller, new OmsCall.GetVenue(), venue -> onVenue(caller, venue));
-        } else if (unsupported) {
-            replies.releaseThrough(replies.lastNumber());
-        } else if (copied != null && comparedNumber != replies.lastNumber()) {
+            ask(caller, new OmsCall.GetVenue(), venue -> onVenue(caller, venue, number));
+        } else if (copied != null && comparedNumber != number) {
             keep(caller);
         }
     }
 
-    private void onVenue(Caller caller, OmsReply reply) {
+    private void onVenue(Caller caller, OmsReply reply, long number) {
         if (reply instanceof OmsReply.Venue venue) {
             unsupported = venue.rulesVersion() < OmsCall.KeepConsumers.RULES;
             recalled |= unsupported;
-            if (!unsupported) {
+            if (unsupported) {
+                comparedNumber = number;
+                replies.releaseThrough(number);
+            } else {
                 ask(caller, new OmsCall.GetConsumers(busGroup), this::onCopy);
             }
         }
@@ -164,7 +171,7 @@ final class ConsumerCopy {
 
     /** A follower proposes nothing, and looks again. */
     private void onCopy(OmsReply reply) {
-        if (!(reply instanceof OmsReply.Consumers copy)) {
+        if (!(reply instanceof OmsReply.Consumers copy) || !(recalled || hasAppliedEarlierTerms())) {
             return;
         }
         List<BusCall> missed = recalled ? List.of() : ConsumerList.missedBy(host, copy.consumers());
@@ -178,6 +185,11 @@ final class ConsumerCopy {
                     new LogCommand.Call(BusCall.CODEC.encode(call)),
                     applied -> recalled |= call.equals(missed.get(missed.size() - 1)));
         }
+    }
+
+    /** Until then the log may hold a registration whose retirement only the copy has. */
+    private boolean hasAppliedEarlierTerms() {
+        return replica.hasLeader() && lag.hasApplied(0);
     }
 
     /** A leader that has been deposed must not overwrite its successor's copy. */

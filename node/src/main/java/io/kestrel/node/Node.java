@@ -196,7 +196,7 @@ public final class Node {
                 Streams.source(config.node(replica.name()).group()),
                 active,
                 mayBeOld,
-                replica,
+                new Lag(replica),
                 host,
                 proposer,
                 () -> new Caller(platform, config.members("oms-1"), key),
