@@ -9,6 +9,11 @@ import io.kestrel.protocol.Tag;
 public sealed interface Piece {
     Codec<Piece> CODEC = Codec.of(Piece.class);
 
+    /** Why some ledgers could not be asked for what this lacks, or empty. */
+    default String unanswered() {
+        return "";
+    }
+
     /** The next messages, checked against the stream's checksum. */
     @Tag(1)
     record Held(Block block) implements Piece {

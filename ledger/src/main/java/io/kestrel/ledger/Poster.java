@@ -198,8 +198,7 @@ final class Poster implements AutoCloseable {
             throw new KestrelException("neither the bus nor another ledger supplies ID " + (cursor.id() + 1));
         }
         // Nothing that follows the start of a generation depends on what came before it.
-        String unanswered =
-                piece instanceof Piece.Missing missing ? missing.unanswered() : ((Piece.End) piece).unanswered();
+        String unanswered = piece.unanswered();
         if (!unanswered.isEmpty() && cause == Gap.Cause.LOST && theirs.cause() != Gap.Cause.RESTORE) {
             throw new KestrelException("waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + unanswered);
         }

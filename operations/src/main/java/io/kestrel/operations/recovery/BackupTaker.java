@@ -8,6 +8,8 @@ import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.ledger.Export;
 import io.kestrel.ledger.Gap;
 import io.kestrel.ledger.Ledgers;
+import io.kestrel.ledger.Piece;
+import io.kestrel.ledger.RecordSource;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
@@ -52,6 +54,9 @@ public final class BackupTaker {
     private final Consumer<String> progress;
     private final Map<String, NodeClient> leaders = new TreeMap<>();
 
+    /** By stream, why ledgers could not be asked for rows that the others lack. */
+    private final Map<String, String> unanswered = new TreeMap<>();
+
     public BackupTaker(Cluster cluster, Path folder, Consumer<String> progress) {
         this.cluster = cluster;
         this.wiring = new Wiring(cluster.config());
@@ -65,7 +70,20 @@ public final class BackupTaker {
             throw new IllegalArgumentException("the hold is from 1 to " + NodeMessage.HoldInput.MAX_MILLIS + " ms");
         }
         prepareFolder();
+        Backup backup = copyWithRetries(holdMillis);
+        // It is kept, or there could be no backup for as long as a ledger is away.
+        if (!unanswered.isEmpty()) {
+            throw new KestrelException("the backup in " + folder + " can be restored, but may lack rows of "
+                    + String.join(" and ", unanswered.keySet()) + " that a ledger has which does not answer: "
+                    + unanswered.values().iterator().next()
+                    + "\nKeep the earlier backups, and take another once that ledger is back");
+        }
+        return backup;
+    }
+
+    private Backup copyWithRetries(int holdMillis) throws IOException {
         for (int attempt = 1; ; attempt++) {
+            unanswered.clear();
             findLeaders();
             try {
                 Manifest manifest = copy(holdMillis);
@@ -201,7 +219,7 @@ public final class BackupTaker {
         Path file = Backup.recordIn(folder, stream.name());
         try (LedgerRecord record = new LedgerRecord(cluster);
                 OutputStream out = create(file)) {
-            for (Gap gap : Export.write(record, stream.name(), stream.after(), out)) {
+            for (Gap gap : Export.write(notingSilence(record), stream.name(), stream.after(), out)) {
                 if (!gap.isJump()) {
                     progress.accept(
                             "no ledger has " + gap.range() + " of " + stream.name() + ", so the backup lacks them");
@@ -209,6 +227,16 @@ public final class BackupTaker {
             }
         }
         return file;
+    }
+
+    private RecordSource notingSilence(RecordSource record) {
+        return (stream, afterId) -> {
+            Piece piece = record.read(stream, afterId);
+            if (!piece.unanswered().isEmpty()) {
+                unanswered.put(stream, piece.unanswered());
+            }
+            return piece;
+        };
     }
 
     private static OutputStream create(Path file) throws IOException {
