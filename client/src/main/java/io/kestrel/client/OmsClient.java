@@ -38,10 +38,14 @@ public final class OmsClient {
      * it, so however late a copy arrives, it undoes nothing.
      */
     public OmsReply.Done change(OmsChange change) {
-        OmsCall call = change instanceof OmsChange.Transfer
-                ? new OmsCall.Admin(identity, change)
-                : new OmsCall.Admin(identity, change, venue());
-        return call(call, OmsReply.Done.class);
+        return change instanceof OmsChange.Transfer
+                ? call(new OmsCall.Admin(identity, change), OmsReply.Done.class)
+                : change(change, venue());
+    }
+
+    /** The same for a change that rests on an earlier {@link #venue}. It is refused if its setting has been changed since. */
+    public OmsReply.Done change(OmsChange change, OmsReply.Venue seen) {
+        return call(new OmsCall.Admin(identity, change, seen), OmsReply.Done.class);
     }
 
     /**

@@ -27,6 +27,9 @@ final class Newcomers {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int CALLS_AT_ONCE = 256;
 
+    /** A group refuses a change that rests on a reading from thousands of changes ago. */
+    private static final int CHANGES_PER_READING = 1_024;
+
     private final Cluster cluster;
     private final Venue venue;
     private final Maintenance maintenance;
@@ -55,30 +58,47 @@ final class Newcomers {
 
     /** An order-management group without accounts takes the first group's halts, limits and rules. */
     void copySettings() {
-        OmsReply.Venue first = venue.groups().get(0).venue();
-        for (OmsClient group : venue.groups()) {
-            OmsReply.Venue own = group.venue();
-            if (!own.accounts().isEmpty()) {
-                continue;
-            }
-            if (own.state() != first.state()) {
-                group.change(new OmsChange.SetTrading(0, first.state()));
-            }
-            if (own.ordersPerSecond() != first.ordersPerSecond() || own.openOrdersLimit() != first.openOrdersLimit()) {
-                group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()));
-            }
-            if (own.rulesVersion() < first.rulesVersion()) {
-                group.change(new OmsChange.SetRules(first.rulesVersion()));
-            }
-            Map<Integer, TradingState> states = new HashMap<>();
-            Venue.instrumentsOf(group)
-                    .forEach(listing -> states.put(listing.instrument().id(), listing.state()));
-            for (OmsReply.Listing listing : venue.instruments()) {
-                if (states.get(listing.instrument().id()) != listing.state()) {
-                    group.change(new OmsChange.SetTrading(listing.instrument().id(), listing.state()));
-                }
+        copySettings(venue.groups());
+    }
+
+    static void copySettings(List<OmsClient> groups) {
+        for (OmsClient group : groups.subList(1, groups.size())) {
+            for (boolean more = true; more; ) {
+                more = copySomeSettings(groups.get(0), group);
             }
         }
+    }
+
+    /**
+     * A halt may have reached either group and not yet the other. So no state is eased, and the group refuses a setting that has
+     * changed there since it was read. Returns whether more may be left.
+     */
+    private static boolean copySomeSettings(OmsClient source, OmsClient group) {
+        OmsReply.Venue own = group.venue();
+        if (!own.accounts().isEmpty()) {
+            return false;
+        }
+        OmsReply.Venue first = source.venue();
+        if (own.state().compareTo(first.state()) < 0) {
+            group.change(new OmsChange.SetTrading(0, first.state()), own);
+        }
+        if (own.ordersPerSecond() != first.ordersPerSecond() || own.openOrdersLimit() != first.openOrdersLimit()) {
+            group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()), own);
+        }
+        if (own.rulesVersion() < first.rulesVersion()) {
+            group.change(new OmsChange.SetRules(first.rulesVersion()));
+        }
+        Map<Integer, TradingState> states = new HashMap<>();
+        Venue.instrumentsOf(group)
+                .forEach(listing -> states.put(listing.instrument().id(), listing.state()));
+        List<OmsChange.SetTrading> stricter = Venue.instrumentsOf(source).stream()
+                .map(listing -> new OmsChange.SetTrading(listing.instrument().id(), listing.state()))
+                .filter(set ->
+                        states.getOrDefault(set.instrument(), TradingState.OPEN).compareTo(set.state()) < 0)
+                .limit(CHANGES_PER_READING)
+                .toList();
+        stricter.forEach(change -> group.change(change, own));
+        return stricter.size() == CHANGES_PER_READING;
     }
 
     /**
