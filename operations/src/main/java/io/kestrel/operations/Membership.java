@@ -60,6 +60,9 @@ public final class Membership {
                         .thenComparing(each -> first.keepingUp().contains(each.name())))
                 .toList()) {
             if (!leaderOf(group).members().contains(member)) {
+                if (member.isNamedIn(logged)) {
+                    requireOldProcessSpare(group, member.name());
+                }
                 bringUp(cluster.process(member.name()));
                 if (member.isNamedIn(leaderOf(group).members())) {
                     change(group, members -> without(members, member));
@@ -224,10 +227,6 @@ public final class Membership {
                 certificates.issue(List.of(process.node()));
             }
             // It may still be running at its old address.
-            if (process.isRunning() && !Await.until(ELECTION, () -> !isNeeded(state.group(), name))) {
-                throw new KestrelException(state.group() + " would have no majority while " + name
-                        + " moves; first start or replace the members that are down");
-            }
             NodeProcess.stop(List.of(process));
             process.start();
         }
@@ -236,18 +235,23 @@ public final class Membership {
         }
     }
 
-    /** By the leader's word alone, since members that are yet to move are not where the file has them. */
-    private boolean isNeeded(String group, String name) throws IOException {
-        NodeStatus leader =
-                cluster.status().leader(group).map(NodeState::replica).orElse(null);
-        if (leader == null || !leader.keepingUp().contains(name)) {
-            return false;
+    /** A move stops the member's process, if that still runs on this machine at its old address. */
+    private void requireOldProcessSpare(String group, String name) throws IOException {
+        if (cluster.process(name).isRunning()
+                && cluster.status().node(name).replica() == null
+                && !Await.until(ELECTION, () -> isSpare(lookAndDeposeLeaver(group), group, name))) {
+            throw new KestrelException(group + " would have no majority while " + name
+                    + " moves; first start or replace the members that are down");
         }
-        long others = leader.members().stream()
-                .map(Member::name)
-                .filter(other -> !other.equals(name) && leader.keepingUp().contains(other))
-                .count();
-        return 2 * others <= leader.members().size();
+    }
+
+    /** The leader's word is enough for the others, since those that are yet to move are not where the file has them. */
+    static boolean isSpare(ClusterStatus status, String group, String name) {
+        Set<String> others = new HashSet<>(status.keepingUp(group));
+        status.leader(group).map(NodeState::replica).ifPresent(leader -> others.addAll(leader.keepingUp()));
+        others.remove(name);
+        List<Member> members = status.members(group);
+        return 2 * members.stream().map(Member::name).filter(others::contains).count() > members.size();
     }
 
     /** Until it has caught up, a new member would only raise the majority. A node that cannot hold the state never joins. */

@@ -51,6 +51,24 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aMemberIsSpareOnlyIfTheOthersAreSeenToBeAMajority() {
+        assertThat(isBSpare("leader", "a", "b", "c")).isTrue();
+        assertThat(isBSpare("leader", "a", "b")).isFalse();
+        assertThat(isBSpare("leader", "a")).as("while b pauses").isFalse();
+        assertThat(isBSpare("candidate")).as("in an election").isFalse();
+        assertThat(isBSpare("leader")).as("under an older release").isFalse();
+    }
+
+    private static boolean isBSpare(String roleOfA, String... keepingUp) {
+        List<Member> logged =
+                Stream.of("a", "b", "c").map(name -> config(name).member()).toList();
+        NodeStatus said = new NodeStatus("a", roleOfA, 1, "a", "", logged, 0, 0, 0, 0, 0, List.of(), List.of())
+                .withKeepingUp(List.of(keepingUp));
+        var status = new ClusterStatus(List.of(new NodeState(config("a"), roleOfA, 1, 0, "", said)), List.of());
+        return Membership.isSpare(status, "oms-1", "b");
+    }
+
+    @Test
     void theGenerationIsTheNewestThatFencedAStreamOfTheClustersOwn() {
         List<NodeStatus.Input> inputs = List.of(
                 new NodeStatus.Input("results-1", Position.START, new Epoch("id", 2, 1), 0),
