@@ -18,6 +18,8 @@ After two changes that majority can be a minority of today's members, or have le
 members are unaccounted for. One is accounted for if the candidate asks it, or if it has lately stood with no better log, as an empty node that waits to join does. A candidate names those
 that it asks, since an empty voter has no roll to judge by. A formatted node also votes only for a member of its file, as does a recovering one for a candidate of an older release.
 
+A model that checked this fix found that a group which had ever been forced then waited for good, because its empty joiners may not stand. They now show their empty log without standing.
+
 | Not built | Why not |
 | --- | --- |
 | A majority of the file | Three are a majority of five, so the second case would stay |

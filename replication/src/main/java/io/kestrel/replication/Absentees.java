@@ -18,17 +18,27 @@ final class Absentees {
     private final Settings settings;
     private final History history;
     private final Map<Member, Heard> heard = new HashMap<>();
+    private long nextShowNs;
 
     Absentees(Platform platform, Settings settings, History history) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
+        this.nextShowNs = platform.nanoTime();
     }
 
     /** A node that waits to join stands too, and so shows how far its log goes. */
     void onPreVote(Member candidate, PeerMessage.AskVote ask) {
         if (settings.members().contains(candidate)) {
             heard.put(candidate, new Heard(ask, platform.nanoTime()));
+        }
+    }
+
+    /** In a group that was ever forced, an empty node may not stand. It asks for term 0 instead, which nobody grants. */
+    void showEmptyLog(Peers peers, long nowNs) {
+        if (nowNs - nextShowNs >= 0) {
+            nextShowNs = nowNs + settings.electionTimeoutNs();
+            peers.broadcast(new PeerMessage.AskVote(0, true, 0, 0, 0, false, peers.members()));
         }
     }
 

@@ -124,6 +124,8 @@ final class Follower implements Role {
             }
             if (candidacy.shouldStand(nowNs)) {
                 roles.campaign();
+            } else if (log.lastIndex() == 0 && candidacy.isUnprepared()) {
+                roles.absentees.showEmptyLog(peers, nowNs);
             }
         }
     }

@@ -442,6 +442,25 @@ class MembersTest {
         site.await("the founder leads", founder::leads);
     }
 
+    @Test
+    void soDoesAGroupThatWasOnceForced() {
+        handOver(a, a, b, c);
+        Stream.of(a, b, c).forEach(machine -> machine.host.cutPower());
+        Stream.of(a.start(), b.start())
+                .forEach(machine -> assertThat(machine.control(NodeMessage.ForceAdmission::new))
+                        .isCompleted());
+        handOver(a, a, b, c.start());
+        Stream.of(a, b, c).forEach(machine -> machine.file = file("a1", "b1", "c1", "d1", "e1"));
+        List<Machine> all =
+                List.of(a, b, c, site.new Machine("d1", a.file).start(), site.new Machine("e1", a.file).start());
+        site.world.runFor(3 * World.SECONDS);
+        all.forEach(machine -> machine.host.cutPower());
+
+        all.forEach(Machine::start);
+
+        handOver(a, a, b, c);
+    }
+
     enum Loss {
         OLD,
         EMPTY,
