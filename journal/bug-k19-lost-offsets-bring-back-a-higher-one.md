@@ -1,6 +1,6 @@
 # K19: a power cut brought back a consumer's older and higher offset
 
-Found by a model that tested this release on real brokers. Its script was lost, and another model staged it again from a short note. **Two cases are open.**
+Found by a model that tested this release on real brokers. Its script was lost, and another model staged it again from a short note. **Three cases are open.**
 
 **How it showed.** Three consumers read 268 results, committed and were retired. Two of the names were registered again, and told that they held the stream after ID 0.
 The brokers then lost the tail of their groups' offsets, and the third was registered. All three were counted at 268, and got none of those results and no error. One used the Java client.
@@ -13,6 +13,9 @@ A reset also reached the consumer's row in `positions` only with the next sweep,
 That group's name has the hash code of the consumer's, so Kafka keeps both in one log. If the number is behind the record, the step may have been lost too.
 The offset then counts no further than the consumer was known to be. In its next round the leader moves it back there, and commits the number again. A step back reaches `positions` at once.
 
+The first fix committed the number even if Kafka had refused the move. A model that tested it showed that the same loss brings back a member that had left, for 45 s, so a stopped consumer still skipped.
+The doubt now lasts until the offset has been moved, or a member has committed another.
+
 | Option | Why not |
 | --- | --- |
 | Doubt an offset when the topic's leader epoch has changed | The offsets' brokers need not be the topic's, and a mere change of leader would cause repeats |
@@ -21,9 +24,9 @@ The offset then counts no further than the consumer was known to be. In its next
 | Commit the number in the consumer's own group | Kafka refuses that while the group has members |
 
 **Open.** A stock consumer asks only Kafka where to start, and its offset cannot be moved while it runs. So one that starts before a leader has moved it back goes on from the higher offset.
-A reset that no leader has seen before it is lost leaves no trace anywhere.
+A reset that no leader has seen before it is lost leaves no trace anywhere. The same model showed that a name which a client of 0.3.0 both retires and registers gets no number. The leader could commit one; there was no time to try.
 
 **Cost.** One more group for each name and stream, with a commit every 5 s, and a row that outlives its name. If a power cut takes the number, what a stopped stock consumer has committed since a leader last looked is repeated.
 So it is if the number expires, when a stream has had no leader, or a name has been retired, for `offsets.retention.minutes`.
 
-**Tests.** `KafkaLostOffsetsTest`, whose `aResetThatALeaderHasSeen...` expects both open cases to fail, and `LossMarkerTest`.
+**Tests.** `KafkaLostOffsetsTest`, whose `aResetThatALeaderHasSeen...` and `aNameThatAnEarlierRelease...` expect the open cases to fail, and `LossMarkerTest`.

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Position;
 import io.kestrel.stream.Registry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,9 @@ final class Consumers implements AutoCloseable {
     private final Table names;
     private final Table positions;
 
+    /** The offsets that are in doubt and could not be moved, by stream and consumer. */
+    private final Map<String, Optional<OffsetAndMetadata>> unmoved = new HashMap<>();
+
     Consumers(Brokers brokers, Probe probe) {
         this.groups = new GroupOffsets(brokers);
         this.settings = brokers.settings();
@@ -95,15 +99,18 @@ final class Consumers implements AutoCloseable {
         Probe.End end = probe.end(partition);
         GroupOffsets.Held held = heldFor(stream, consumer);
         LossMarker marker = markerOf(consumer, held, positions.of(stream));
+        boolean settled = true;
         if (held.offset()
                 .filter(offset -> GroupOffsets.ownIdIn(offset).isPresent())
                 .isPresent()) {
             // A commit that crossed the name's retirement may have left it.
             groups.delete(stream, consumer);
         } else if (held.offset().isPresent() && marker.isLost()) {
-            moveOffset(stream, consumer, probe.startOffset(partition));
+            settled = moveOffset(stream, consumer, probe.startOffset(partition));
         }
-        mark(stream, consumer, marker, position);
+        if (settled) {
+            mark(stream, consumer, marker, position);
+        }
         position.put(consumer, null);
         position.put(consumer + SIGHTING, Sighting.ofNoOffset(end.leaderEpoch()).bytes());
         name.put(consumer, JOINING);
@@ -235,14 +242,16 @@ final class Consumers implements AutoCloseable {
             position.put(consumer, Table.rowOf(lost.id()));
             if (ahead) {
                 position.put(consumer + SIGHTING, null);
-                moveOffset(stream, consumer, probe.offsetOf(settings.partition(stream), lost.id() + 1));
-                mark(stream, consumer, position);
+                if (moveOffset(stream, consumer, probe.offsetOf(settings.partition(stream), lost.id() + 1))) {
+                    mark(stream, consumer, position);
+                }
             }
             name.put(consumer, Table.rowOf(lost.startId()));
         }
     }
 
-    private void mendOffset(String stream, Place place) {
+    /** False if the offset needs a move that Kafka refuses. */
+    private boolean mendOffset(String stream, Place place) {
         TopicPartition partition = settings.partition(stream);
         long offset = place.committed.map(OffsetAndMetadata::offset).orElse(-1L);
         long nextOffset = probe.offsetOf(partition, place.id + 1);
@@ -254,16 +263,19 @@ final class Consumers implements AutoCloseable {
                 .map(held -> GroupOffsets.ownIdIn(held).orElse(0))
                 .orElse(0L);
         if (offset > nextOffset || ownId > place.id || lost) {
-            moveOffset(stream, place.consumer, nextOffset);
+            return moveOffset(stream, place.consumer, nextOffset);
         }
+        return true;
     }
 
     /** It names no ID, which the table has. It could land after the name has gone to another, whose cursor it must not raise. */
-    private void moveOffset(String stream, String consumer, long nextOffset) {
+    private boolean moveOffset(String stream, String consumer, long nextOffset) {
         try {
             groups.commit(stream, consumer, 0, nextOffset);
+            return true;
         } catch (UnknownMemberIdException running) {
             // Only the group's members may commit for it now.
+            return false;
         }
     }
 
@@ -293,7 +305,14 @@ final class Consumers implements AutoCloseable {
             turn.put(place.consumer, Table.rowOf(place.id));
         }
         if (mend && !BusCall.isReserved(place.consumer)) {
-            mendOffset(stream, place);
+            String key = stream + "/" + place.consumer;
+            // The loss may have brought back a member that had left. Only a commit shows that one is running.
+            if (!mendOffset(stream, place)
+                    && place.marker.isLost()
+                    && unmoved.computeIfAbsent(key, absent -> place.committed).equals(place.committed)) {
+                return;
+            }
+            unmoved.remove(key);
             if (!place.wentBack && place.marker.recorded() > 0) {
                 // This ends a doubt, and keeps the marker from expiring.
                 groups.commitMarker(stream, place.consumer, place.marker.recorded());

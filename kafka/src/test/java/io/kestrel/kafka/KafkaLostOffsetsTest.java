@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,62 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
         assertThat(leadersLook()).contains(new BusCall.Cursor("seen", 80));
     }
 
+    /** A member that commits nothing stands for one that had left, and that the loss has brought back. */
+    @Test
+    void anOffsetThatCannotBeMovedStaysInDoubtUntilAMemberCommits() throws IOException {
+        List<String> names = List.of("silent", "later", "running");
+        for (String name : names) {
+            register(name);
+            commitOffset(name, offsetAfterId0 + 80);
+        }
+        copy(OFFSETS);
+        names.forEach(name -> bus.call(new BusCall.Retire(STREAM, name), TIMEOUT));
+        register("silent");
+        register("running");
+        restartWithCopiesOf(OFFSETS);
+
+        try (var silent = memberOf("silent");
+                var later = memberOf("later");
+                var running = memberOf("running")) {
+            List.of(silent, later, running)
+                    .forEach(member -> assertThat(member.poll(TIMEOUT)).isNotEmpty());
+            register("later");
+            try (Leader leader = leader(++term)) {
+                await(() -> !leader.consumers().isEmpty(), () -> "its first look");
+                assertThat(names).map(this::cursorOf).containsOnly(0L);
+
+                running.commitSync();
+                await(() -> cursorOf("running") == 100, () -> "the commit to count");
+            }
+        }
+
+        leader(++term);
+        await(
+                () -> idBeforeFirstRecordOf("silent") == 0 && idBeforeFirstRecordOf("later") == 0,
+                () -> "the offsets to be moved");
+    }
+
+    @Test
+    void aNameThatAnEarlierReleaseUsesAgainStillGetsItsLastHoldersOffset() throws IOException {
+        register("risk");
+        bus.call(new BusCall.Commit(STREAM, "risk", 80), TIMEOUT);
+        copy(OFFSETS);
+        expireOffsetOf("risk");
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var names = new Table(brokers, settings.names(), probe);
+                var positions = new Table(brokers, settings.positions(), probe)) {
+            positions.put(STREAM, "risk", null);
+            names.put(STREAM, "risk", null);
+            names.put(STREAM, "risk", new byte[] {1});
+        }
+        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 0));
+
+        restartWithCopiesOf(OFFSETS);
+
+        expectFailure("K19", () -> assertThat(cursorOf("risk")).isZero());
+    }
+
     @Test
     void aResetOutlivesTheLossOfAllOfItsGroupsOffsetsBeforeTheNextSweep() {
         register("risk");
@@ -132,6 +189,12 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
 
         assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 100));
         assertThat(offsetOf("risk")).isEqualTo(committed);
+    }
+
+    private KafkaConsumer<byte[], byte[]> memberOf(String name) {
+        var member = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name(name)));
+        member.subscribe(List.of(topic));
+        return member;
     }
 
     private void register(String name) {
