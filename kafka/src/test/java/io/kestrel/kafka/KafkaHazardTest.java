@@ -211,13 +211,25 @@ class KafkaHazardTest extends LoneBrokerScenario {
         Leader next = leader(8, log);
         publish(next, 400);
         await(() -> !next.consumers().isEmpty(), () -> "its first look");
-        // Its next sweep would delete the start of the topic.
-        next.close();
+        // After the commit a sweep may delete the start of the topic.
+        assertTopicIsHistoryThrough(400);
         commitOffset("risk", lostOffset);
 
         assertThat(idBeforeFirstRecordOf("risk")).isBetween(190L, 200L);
         assertThat(cursorOf("risk")).isBetween(190L, 200L);
-        assertTopicIsHistoryThrough(400);
+    }
+
+    @Test
+    void aLoneBrokerSyncsTheConsumersTopicByTheTimeTheSetupReturns() {
+        set(settings.names().topic(), "flush.messages", Long.toString(Long.MAX_VALUE));
+        try (var brokers = new Brokers(settings)) {
+            var topics = new Topics(brokers);
+            await(() -> topics.notesOn(STREAM).toString().contains("could lose a consumer's name"), () -> "the note");
+
+            bus.prepare(TIMEOUT);
+
+            assertThat(topics.notesOn(STREAM)).isEmpty();
+        }
     }
 
     @Test
