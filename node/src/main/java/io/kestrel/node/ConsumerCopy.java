@@ -174,7 +174,7 @@ final class ConsumerCopy {
         if (!(reply instanceof OmsReply.Consumers copy) || !(recalled || hasAppliedEarlierTerms())) {
             return;
         }
-        List<BusCall> missed = recalled ? List.of() : ConsumerList.missedBy(host, copy.consumers());
+        List<BusCall> missed = recalled ? List.of() : ConsumerList.missedBy(host.machine(), copy.consumers());
         if (missed.isEmpty()) {
             recalled = true;
             copied = copy.consumers();
@@ -194,7 +194,7 @@ final class ConsumerCopy {
 
     /** A leader that has been deposed must not overwrite its successor's copy. */
     private void keep(Caller caller) {
-        List<NamedConsumer> own = ConsumerList.of(host);
+        List<NamedConsumer> own = ConsumerList.of(host.machine());
         long number = replies.lastNumber();
         comparedNumber = number;
         if (own.equals(copied)) {

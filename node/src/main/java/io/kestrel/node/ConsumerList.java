@@ -5,7 +5,7 @@ import io.kestrel.bus.Lives;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.OmsCall.NamedConsumer;
-import io.kestrel.stream.Host;
+import io.kestrel.stream.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +20,12 @@ final class ConsumerList {
 
     private ConsumerList() {}
 
-    /** The cluster's own consumers send their cursors again unasked, so only their names are listed. */
-    static List<NamedConsumer> of(Host host) {
-        BusMachine bus = (BusMachine) host.machine();
+    /**
+     * The cluster's own consumers send their cursors again unasked, so only their names are listed. So are all while a member of an
+     * earlier release may lead, since that could give a name to another consumer and leave the copy as it is.
+     */
+    static List<NamedConsumer> of(Machine machine) {
+        BusMachine bus = (BusMachine) machine;
         List<Lives.Life> ended = bus.lives().ended().stream()
                 .filter(life -> !BusHolds.isHold(life.consumer()))
                 .toList();
@@ -30,23 +33,22 @@ final class ConsumerList {
                 .skip(Math.max(0, ended.size() - RETIRED_COPIED))
                 .map(life -> new NamedConsumer(life.stream(), life.consumer(), 0, life.bornMs(), true));
         Stream<NamedConsumer> living = bus.streams().stream()
-                .flatMap(stream -> NewBus.cursorsOf(host, stream)
+                .flatMap(stream -> NewBus.cursorsOf(machine, stream)
                         .filter(cursor -> !BusHolds.isHold(cursor.consumer()))
                         .map(cursor -> new NamedConsumer(
                                 stream,
                                 cursor.consumer(),
-                                BusCall.isReserved(cursor.consumer()) ? 0 : cursor.id(),
+                                BusCall.isReserved(cursor.consumer()) || !recalls(bus) ? 0 : cursor.id(),
                                 bus.lives().of(stream, cursor.consumer()).bornMs(),
                                 false)));
         return Stream.concat(retired, living).toList();
     }
 
     /** What the bus must log to have all that a copy has. Either may be the older, and a retirement on either side stands. */
-    static List<BusCall> missedBy(Host host, List<NamedConsumer> copy) {
-        Set<Lives.Life> ended = Set.copyOf(((BusMachine) host.machine()).lives().ended());
-        Map<List<String>, NamedConsumer> own = living(of(host));
-        // Members of an earlier release know only how to register one.
-        boolean recalls = host.machine().rules().started() >= BusCall.Recall.RULES;
+    static List<BusCall> missedBy(Machine machine, List<NamedConsumer> copy) {
+        Set<Lives.Life> ended = Set.copyOf(((BusMachine) machine).lives().ended());
+        Map<List<String>, NamedConsumer> own = living(of(machine));
+        boolean recalls = recalls(machine);
         List<BusCall> missed = new ArrayList<>();
         for (NamedConsumer kept : copy) {
             List<String> name = List.of(kept.stream(), kept.name());
@@ -65,6 +67,11 @@ final class ConsumerList {
             }
         }
         return missed;
+    }
+
+    /** Members of an earlier release know only how to register a consumer. */
+    private static boolean recalls(Machine bus) {
+        return bus.rules().started() >= BusCall.Recall.RULES;
     }
 
     /** By stream and name. */

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Rules;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Machine;
 import io.kestrel.stream.Proposer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -178,14 +179,14 @@ final class NewBus {
             return replica.isLeading();
         }
         setUp = streams.stream()
-                .flatMap(stream -> cursorsOf(host, stream))
+                .flatMap(stream -> cursorsOf(host.machine(), stream))
                 .noneMatch(cursor -> cursor.consumer().equals(BusHolds.SETUP));
         return !setUp;
     }
 
-    static Stream<BusCall.Cursor> cursorsOf(Host host, String stream) {
+    static Stream<BusCall.Cursor> cursorsOf(Machine bus, String stream) {
         return BusCall.Cursors.CODEC
-                .decode(host.machine().onQuery(BusCall.CODEC.encode(new BusCall.Describe(stream))))
+                .decode(bus.onQuery(BusCall.CODEC.encode(new BusCall.Describe(stream))))
                 .consumers()
                 .stream();
     }

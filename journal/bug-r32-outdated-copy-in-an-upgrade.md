@@ -1,0 +1,16 @@
+# R32: during an upgrade, an outdated copy of the consumers was believed
+
+Found by a model that tested the fixes of [R30](bug-r30-recall-before-the-log-is-applied.md) and R31, on real processes.
+
+**How it showed.** `oms-1` had rules 4, and an upgraded member of the bus had led once, so `oms-1` had a copy of the consumers. A leader of 0.3.0 then confirmed a retirement.
+The upgraded member rebooted and led again, and the consumer was registered once more. No tail had been lost.
+
+**Cause.** A leader of 0.3.0 leaves the copy as it is, and before its rules 4 the bus remembers no retirement. So a rebooted member takes the difference for a lost tail.
+A unit test showed worse: if the name had been registered again, its new holder got the old one's cursor, and so skipped messages.
+
+**Fix, in part.** Until the bus has started rules 4, the copy has names and no cursors. A tail that is lost meanwhile moves cursors back, as it did in 0.3.0.
+
+**Open.** The retirement is still undone, and the name holds the trim until it is retired again. Under the older rules, a bus that has retired a name and one that has lost its registration have the same state.
+Copying nothing until then would close this, but a lost tail would then forget a consumer and trim what it has not read, which is worse.
+
+**Tests.** `ConsumerListTest`, whose second case is expected to fail.
