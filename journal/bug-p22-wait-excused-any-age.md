@@ -8,3 +8,6 @@ Found by a model that read the fix for [P20](bug-p20-wait-counted-against-sendin
 Clearing it whenever no message waits would be wrong, since the rest of a backlog may still be in the socket.
 
 **Tests.** In `EngineTest`: `aWaitThatIsOverExcusesNoLaterMessage`, and `aBacklogThatDrainsSlowlyIsExcusedToItsEnd` for what must stay.
+
+**Open.** A model that tested this fix found that a slow clock's lag counts as age, so the allowance does not fall below it. After a backlog, a firm whose clock was 100 s slow had an order
+taken that was stamped 200 s back. No fix has been tried. `EngineTest.aSlowClockKeepsNoAllowance` is expected to fail.

@@ -111,6 +111,20 @@ class EngineTest {
     }
 
     @Test
+    void aSlowClockKeepsNoAllowance() {
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
+        elapsedMs += 100_000;
+        engine.tick(true);
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
+        pass(1_000);
+        assertThat(sent()).doesNotContain("373=10");
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
+        String answer = sent();
+
+        KnownBug.expectFailure("P22", () -> assertThat(answer).contains("373=10"));
+    }
+
+    @Test
     void aBacklogThatDrainsSlowlyIsExcusedToItsEnd() {
         elapsedMs += 200_000;
         for (int message = 0; message < 100; message++) {

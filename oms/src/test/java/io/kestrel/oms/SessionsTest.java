@@ -163,10 +163,10 @@ class SessionsTest {
 
         assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
         assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
-        KnownBug.expectFailure("O12", () -> {
-            assertThat(resume(BOB + 2, annsId + 9).session).isEqualTo(4);
-            assertThat(resume(ANN + 4, oms.venue().lastReportId()).outcome).isEqualTo(Outcome.FENCED);
-        });
+        long bobsSession = resume(BOB + 2, annsId + 9).session;
+        Outcome anns = resume(ANN + 4, oms.venue().lastReportId()).outcome;
+        KnownBug.expectFailure("O12", () -> assertThat(bobsSession).isEqualTo(4));
+        KnownBug.expectFailure("O12", () -> assertThat(anns).isEqualTo(Outcome.FENCED));
         assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
 
         login(ANN + 5, TAKE_OVER);
