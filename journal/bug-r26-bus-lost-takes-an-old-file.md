@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools on real processes. The restore
 
 **Fix.** The file is refused if order management's log, or the database of a stopped ledger, has a group that it lacks.
 
-**Test.** `RestoreTest.aGroupThatIsAddedAgainPublishesNoIdASecondTime`, which used to expect that restore to succeed. It now expects both refusals, and loses those two folders before it goes on.
+**Test.** `RestoreTest.aGroupThatIsAddedAgainPublishesNoIdASecondTime`, which used to expect that restore to succeed. It now expects both refusals, and then restores with order management's folder lost and the ledger's away.

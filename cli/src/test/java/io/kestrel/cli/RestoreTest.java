@@ -142,8 +142,11 @@ class RestoreTest {
             local.run(restore + " --bus-lost").failedWith(1, "the cluster has oms-2 and matching-2");
             new Disks(local, dir).erase("oms-1-a");
             local.run(restore + " --bus-lost").failedWith(1, "has posted for oms-2");
+            // As a ledger whose host is away during the restore, and returns with that group's old rows.
+            Path away = new Disks(local, dir).copyOfStopped("ledger-1");
             new Disks(local, dir).erase("ledger-1");
             local.ok(restore + " --bus-lost");
+            new Disks(local, dir).putBack("ledger-1", away);
             local.ok("up");
             local.ok("repair-bus");
             local.ok("resume");
