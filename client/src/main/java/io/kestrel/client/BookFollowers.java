@@ -88,7 +88,7 @@ final class BookFollowers {
                 if (live.contains(this)) {
                     news.run();
                 }
-            } catch (RuntimeException thrown) {
+            } catch (Exception thrown) {
                 report(thrown);
                 drop.run();
                 onGap("the listener has failed: " + thrown);

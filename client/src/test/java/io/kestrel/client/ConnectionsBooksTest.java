@@ -64,7 +64,16 @@ class ConnectionsBooksTest {
 
     @Test
     void aListenersExceptionEndsOnlyItsOwnBook() {
-        Heard faulty = follow(1, this::err, () -> {});
+        assertEndsOneBook(this::err);
+    }
+
+    @Test
+    void soDoesACheckedOne() {
+        assertEndsOneBook(() -> Undeclared.raise(new IOException("my mistake")));
+    }
+
+    private void assertEndsOneBook(Runnable mistake) {
+        Heard faulty = follow(1, mistake, () -> {});
         Heard other = follow(2, () -> {}, () -> {});
         leader.changeBooks(1, 2);
 

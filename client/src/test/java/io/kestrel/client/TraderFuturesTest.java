@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,11 +52,21 @@ class TraderFuturesTest {
     @Test
     @Timeout(60)
     void aListenerHearsThatItsExceptionHasEndedTheTrader() throws IOException {
+        assertEndsBy(new IllegalStateException("my mistake"));
+    }
+
+    @Test
+    @Timeout(60)
+    void aListenersIoExceptionIsNotTakenForTheLinks() throws IOException {
+        assertEndsBy(new IOException("my mistake"));
+    }
+
+    private void assertEndsBy(Exception mistake) throws IOException {
         var ended = new CompletableFuture<String>();
         TraderListener faulty = new TraderListener() {
             @Override
             public void onAnswer(Report answer) {
-                throw new IllegalStateException("my mistake");
+                Undeclared.raise(mistake);
             }
 
             @Override
@@ -66,7 +77,8 @@ class TraderFuturesTest {
         try (EventLoop gateway = EventLoop.server("gateway", keys, Tls.NONE, event -> {}, failure -> {});
                 Trader trader = Trader.connect(
                         List.of(listen(gateway)), keys.issue(new Identity(Scope.TRADE, "1", 1)), faulty)) {
-            assertThatThrownBy(trader.buy(1, 1, 1, TimeInForce.GTC)::join).hasMessageContaining("my mistake");
+            assertThatThrownBy(() -> trader.buy(1, 1, 1, TimeInForce.GTC).get(30, TimeUnit.SECONDS))
+                    .hasMessageContaining("my mistake");
         }
         assertThat(ended.getNow("nothing")).contains("malformed: the trader has failed", "my mistake");
     }

@@ -8,6 +8,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.netty.channel.ChannelException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -297,7 +298,15 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public void onFrame(DirectBuffer frame) {
         if (open) {
-            listener.onFrame(this, frame);
+            try {
+                listener.onFrame(this, frame);
+            } catch (Exception thrown) {
+                // A listener in another language can throw one, and it must not pass for the socket's.
+                if (thrown instanceof IOException undeclared) {
+                    throw new UncheckedIOException(undeclared);
+                }
+                throw thrown;
+            }
             return;
         }
         Identity proven = requireNonNull(handshake).onFrame(frame, this::write);
