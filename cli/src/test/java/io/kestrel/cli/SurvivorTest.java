@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Backfill;
@@ -37,10 +38,15 @@ class SurvivorTest {
     private final List<String> said = new ArrayList<>();
     private volatile boolean busElects;
 
-    SurvivorTest(@TempDir Path dir) throws IOException {
+    SurvivorTest(@TempDir Path dir) throws IOException, SQLException {
         local = new TestCluster(dir);
         cluster = Cluster.create(dir, new Layout().port(local.port()).replicas(3));
         loop = EventLoop.server("nodes", cluster.secrets().keys(), Tls.NONE, event -> {}, Throwable::printStackTrace);
+        for (NodeConfig ledger : Ledgers.all(cluster.config())) {
+            try (var database = new Backfill(ledger, cluster.config().id(), "trades-1")) {
+                assertThat(database.cursor()).isEqualTo(Position.START);
+            }
+        }
     }
 
     @AfterEach
@@ -78,6 +84,14 @@ class SurvivorTest {
 
         assertThatThrownBy(() -> examine("oms-1-a"))
                 .hasMessageContaining("trades-1: IDs 1 to 3, which ledger-2 has received");
+    }
+
+    @Test
+    void aLedgerWhoseDatabaseIsNotFoundMayHoldAnything() throws IOException {
+        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "bus-1-a", "bus-1-b");
+        new Disks(local, local.dir()).erase("ledger-1");
+
+        assertThatThrownBy(() -> examine("oms-1-a")).hasMessageContaining("Start ledger-1");
     }
 
     @Test

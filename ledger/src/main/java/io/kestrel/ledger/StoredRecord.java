@@ -18,13 +18,9 @@ public final class StoredRecord implements RecordSource, AutoCloseable {
         leftovers = new Leftovers(ledger, cluster);
     }
 
-    public boolean isAbsent() {
-        return database instanceof SqliteDatabase file && !file.exists() && !leftovers.exist();
-    }
-
     @Override
     public Piece read(String stream, long afterId) {
-        if (isAbsent()) {
+        if (database instanceof SqliteDatabase file && !file.exists() && !leftovers.exist()) {
             throw new KestrelException(name + " has no database on this machine");
         }
         try {

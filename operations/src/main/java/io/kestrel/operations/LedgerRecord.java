@@ -46,7 +46,7 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
             return endIn(new LedgerClient(cluster.node(ledger.name())), stream);
         }
         try (StoredRecord database = new StoredRecord(ledger, cluster.config().id())) {
-            return database.isAbsent() ? Position.START : endIn(database, stream);
+            return endIn(database, stream);
         }
     }
 

@@ -102,7 +102,7 @@ final class Witnesses {
     private String mustAnswer(String witness, String silent) {
         return name + " must be compared with " + witness + ". Start " + silent
                 + ", on an empty folder where the disk is lost. Leave a node whose host is gone for good out of this command's"
-                + " copy of the cluster's file.";
+                + " copy of the cluster's file, in the same folder.";
     }
 
     /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
