@@ -10,3 +10,6 @@ Found by a model that tested the Java client's market data.
 Answering that call with a gap was rejected: a listener that follows again at each gap would never stop.
 
 **Test.** `ConnectionsBooksTest`: `aListenersExceptionEndsOnlyItsOwnBook`, `everyBookHearsThatTheClientHasFailedThoughEachThrowsAtTheNews` and `closingIsAGapAfterWhichNothingCanBeFollowed`.
+
+**A fault of the first fix.** A model that tested it had each listener close the connections at its gap. Every close told the next listener, and 5,000 books overflowed the stack.
+The listeners are now told by the first end alone: `ConnectionsBooksTest.listenersThatCloseAtTheirGap...`.

@@ -43,6 +43,10 @@ final class BookFollowers {
 
     /** On the loop, or once it has stopped, so that no listener is called by two threads. */
     void end(KestrelException cause) {
+        // A listener may close the connections at its gap.
+        if (ended != null) {
+            return;
+        }
         ended = cause;
         live.forEach(follower -> follower.onGap(String.valueOf(cause.getMessage())));
     }

@@ -108,6 +108,21 @@ class ConnectionsBooksTest {
     }
 
     @Test
+    void listenersThatCloseAtTheirGapAreNotCalledOneInsideAnother() {
+        List<String> events = new ArrayList<>();
+        Runnable closing = () -> {
+            events.add("gap");
+            connections.close();
+            events.add("closed");
+        };
+        follow(1, () -> {}, closing);
+        follow(2, () -> {}, closing);
+        connections.close();
+
+        assertThat(events).containsExactly("gap", "closed", "gap", "closed");
+    }
+
+    @Test
     void aCallThatFindsABookBeingReadGetsALaterReading() {
         leader.answering = new CompletableFuture<>();
         Future<Book> first = askForBook();
