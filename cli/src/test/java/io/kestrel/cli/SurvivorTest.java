@@ -3,10 +3,10 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.ledger.Ledgers;
 import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Backfill;
+import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.recovery.Survivor;

@@ -81,18 +81,32 @@ class LedgersTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void aGroupThatIsPlacedOnOneServersLedgersCannotTrim() {
+        String file = ClusterEdits.withoutNode(
+                ClusterEdits.withoutNode(fileOn("a", "a", "a", "b", "c"), "oms-1-d"), "oms-1-e");
+        ClusterConfig config = ClusterFile.parse(file + "\n[[stream]]\nname = 'trades-1'\nledger = 'ledger-1'\n", FILE);
+
+        KnownBug.expectFailure(
+                "L30", () -> assertThat(Ledgers.cannotTrim(config)).isTrue());
+    }
+
     private static int lacking(ClusterConfig config) {
         return Ledgers.lacking(config, Map.of());
     }
 
     private static ClusterConfig onServers(String... servers) {
+        return ClusterFile.parse(fileOn(servers), FILE);
+    }
+
+    private static String fileOn(String... servers) {
         String file = ClusterFile.write(new Layout().replicas(servers.length).toConfig(HOME), HOME);
         for (int ledger = 1; ledger <= servers.length; ledger++) {
             String name = "name = \"ledger-" + ledger + "\"";
             file = file.replace(
                     name, name + "\njdbc_url = 'jdbc:postgresql://" + servers[ledger - 1] + "/x" + ledger + "'");
         }
-        return ClusterFile.parse(file, FILE);
+        return file;
     }
 
     @Test
