@@ -88,7 +88,7 @@ class LedgersTest {
         ClusterConfig config = ClusterFile.parse(file + "\n[[stream]]\nname = 'trades-1'\nledger = 'ledger-1'\n", FILE);
 
         KnownBug.expectFailure(
-                "L30", () -> assertThat(Ledgers.cannotTrim(config)).isTrue());
+                "L18", () -> assertThat(Ledgers.cannotTrim(config)).isTrue());
     }
 
     private static int lacking(ClusterConfig config) {
