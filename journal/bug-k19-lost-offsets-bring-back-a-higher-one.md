@@ -14,7 +14,7 @@ That group's name has the hash code of the consumer's, so Kafka keeps both in on
 The offset then counts no further than the consumer was known to be. In its next round the leader moves it back there, and commits the number again. A step back reaches `positions` at once.
 
 The first fix committed the number even if Kafka had refused the move. A model that tested it showed that the same loss brings back a member that had left, for 45 s, so a stopped consumer still skipped.
-The doubt now lasts until the offset has been moved, or a member has committed another.
+The doubt now lasts until the offset has been moved, or a member has committed another. A third model showed that a retirement still ended it when Kafka had refused to delete the offset; it no longer does.
 
 | Option | Why not |
 | --- | --- |

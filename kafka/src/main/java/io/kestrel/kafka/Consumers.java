@@ -104,7 +104,7 @@ final class Consumers implements AutoCloseable {
                 .filter(offset -> GroupOffsets.ownIdIn(offset).isPresent())
                 .isPresent()) {
             // A commit that crossed the name's retirement may have left it.
-            groups.delete(stream, consumer);
+            settled = groups.delete(stream, consumer);
         } else if (held.offset().isPresent() && marker.isLost()) {
             settled = moveOffset(stream, consumer, probe.startOffset(partition));
         }
@@ -139,8 +139,9 @@ final class Consumers implements AutoCloseable {
         name.put(consumer, null);
         position.put(consumer, null);
         position.put(consumer + SIGHTING, null);
-        groups.delete(stream, consumer);
-        mark(stream, consumer, position);
+        if (groups.delete(stream, consumer)) {
+            mark(stream, consumer, position);
+        }
     }
 
     /** The table comes first, so that {@link #preserve} never finds an offset ahead of it to copy late. */

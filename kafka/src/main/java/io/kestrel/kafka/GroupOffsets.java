@@ -70,13 +70,17 @@ final class GroupOffsets {
         alter(markerGroup(stream, consumer), settings.names(), new OffsetAndMetadata(number));
     }
 
-    void delete(String stream, String consumer) {
+    /** False if Kafka refuses because the group has members. An offset without a name holds nothing. */
+    boolean delete(String stream, String consumer) {
         try {
             Brokers.await(brokers.admin()
                     .deleteConsumerGroupOffsets(settings.name(consumer), Set.of(settings.partition(stream)))
                     .all());
-        } catch (GroupIdNotFoundException | GroupSubscribedToTopicException | GroupNotEmptyException ignored) {
-            // It never committed, or is still running. An offset without a name holds nothing.
+            return true;
+        } catch (GroupIdNotFoundException neverCommitted) {
+            return true;
+        } catch (GroupSubscribedToTopicException | GroupNotEmptyException running) {
+            return false;
         }
     }
 

@@ -132,6 +132,24 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
     }
 
     @Test
+    void aRetirementThatCannotDeleteTheOffsetLeavesItInDoubt() throws IOException {
+        register("risk");
+        commitOffset("risk", offsetAfterId0 + 80);
+        copy(OFFSETS);
+        bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT);
+        register("risk");
+        restartWithCopiesOf(OFFSETS);
+
+        try (var member = memberOf("risk")) {
+            assertThat(member.poll(TIMEOUT)).isNotEmpty();
+            bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT);
+            register("risk");
+
+            assertThat(cursorOf("risk")).isZero();
+        }
+    }
+
+    @Test
     void aNameThatAnEarlierReleaseUsesAgainStillGetsItsLastHoldersOffset() throws IOException {
         register("risk");
         bus.call(new BusCall.Commit(STREAM, "risk", 80), TIMEOUT);
