@@ -30,3 +30,8 @@ A reset that no leader has seen before it is lost leaves no trace anywhere. The 
 So it is if the number expires, when a stream has had no leader, or a name has been retired, for `offsets.retention.minutes`.
 
 **Tests.** `KafkaLostOffsetsTest`, whose `aResetThatALeaderHasSeen...` and `aNameThatAnEarlierRelease...` expect the open cases to fail, and `LossMarkerTest`.
+
+Two helpers of the tests changed with it, and two other models judged both as strict as before. `KafkaScenario.await` takes a retriable error for "not yet", with the same deadline.
+`LocalKafka.admin()`, which only tests use, has Kafka's default timeouts in place of 3 s.
+
+**Not staged.** By reading, `Consumers.recall` records no doubt if its move is refused, and a sweep's marker that lands just after a power cut could hide the loss.

@@ -6,7 +6,7 @@ Found by a model that tested the fixes of [R30](bug-r30-recall-before-the-log-is
 The upgraded member rebooted and led again, and the consumer was registered once more. No tail had been lost.
 
 **Cause.** A leader of 0.3.0 leaves the copy as it is, and before its rules 4 the bus remembers no retirement. So a rebooted member takes the difference for a lost tail.
-A unit test showed worse: if the name had been registered again, its new holder got the old one's cursor, and so skipped messages.
+The same model showed worse: if the name had been registered again, its new holder got the old one's cursor, and skipped IDs 11 to 18.
 
 **Fix, in part.** Until the bus has started rules 4, the copy has names and no cursors. A tail that is lost meanwhile moves cursors back, as it did in 0.3.0.
 

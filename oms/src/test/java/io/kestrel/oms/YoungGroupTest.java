@@ -18,7 +18,8 @@ class YoungGroupTest {
         young.startRules(young.rules().known(), TIME_MS);
         young.startEra(TIME_MS / 1_000, TIME_MS);
 
-        var trail = (OmsReply.AuditTrail) OmsReply.CODEC.decode(young.onQuery(OmsCall.CODEC.encode(new OmsCall.GetAuditTrail(0))));
+        var trail = (OmsReply.AuditTrail)
+                OmsReply.CODEC.decode(young.onQuery(OmsCall.CODEC.encode(new OmsCall.GetAuditTrail(0))));
 
         KnownBug.expectFailure("R27", () -> assertThat(trail.toString()).doesNotContain("force-admission"));
     }
