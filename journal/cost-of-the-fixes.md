@@ -25,3 +25,18 @@ The same method, with 5420e1f. Each order now also looks up the holding for its 
 | Core-seconds that the host withheld | 44, 3, 8 | 127, 9, 2 |
 
 The trade's p99 was worse in all three pairs. In the two quiet ones it was 0.6 and 3.9 ms worse, which three runs cannot tell from noise. The first pair is mostly the host.
+
+## With every fix
+
+The same method, with f8c14fb.
+
+| | 0.3.0 | With the fixes |
+| --- | --- | --- |
+| Trade, p50 | 7.0, 6.4, 7.6 | 6.9, 7.0, 6.3 |
+| Trade, p99 | 16.3, 13.7, 16.0 | 13.8, 13.8, 11.7 |
+| Answer, p99 | 21.9, 23.7, 18.6 | 18.2, 17.5, 15.7 |
+| Answer, p99.9 | 34.9, 47.4, 27.4 | 38.6, 25.4, 32.5 |
+| Core-seconds used | 1,567, 1,447, 1,477 | 1,524, 1,533, 1,520 |
+| Core-seconds that the host withheld | 9, 3, 19 | 9, 12, 10 |
+
+A trade was slower in the second pair, and the answer's p99.9 in the other two. No cost shows above the noise.
