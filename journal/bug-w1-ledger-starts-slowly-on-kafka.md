@@ -15,6 +15,7 @@ That leaves little room. At a load average of 250 one took 9.4 s, of which 5.7 p
 One whole audit has run since, with the same seed on 8 cores of a machine at a load average of 180: 4.39 s after a crash of all, and 3.96 s after a power cut.
 
 **Open.** A later audit at 3,000 requests a second, on 8 cores of a busy machine, had two recoveries of 5.67 and 6.13 s. Its other checks passed.
+The one audit of f8c14fb on Kafka, at a load average over 200, failed in `setup`: the brokers gave no answer for 20 s. It was not run again.
 
 Loading Kafka's classes side by side, as replicas do, was not tried: it saves no processor time, which is what is short.
 
