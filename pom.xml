@@ -8,28 +8,29 @@
   <description>A replicated order-matching cluster whose output survives leader crashes</description>
 
   <modules>
-    <module>platform</module>
-    <module>protocol</module>
-    <module>config</module>
-    <module>replication</module>
-    <module>stream</module>
-    <module>state</module>
-    <module>matching</module>
-    <module>oms</module>
-    <module>bus</module>
-    <module>node</module>
-    <module>client</module>
-    <module>gateway</module>
-    <module>warmup</module>
-    <module>websocket</module>
-    <module>fix</module>
-    <module>ledger</module>
-    <module>kafka</module>
-    <module>operations</module>
-    <module>monitoring</module>
-    <module>lab</module>
-    <module>simulator</module>
-    <module>cli</module>
+    <module>core/platform</module>
+    <module>core/protocol</module>
+    <module>core/config</module>
+    <module>core/replication</module>
+    <module>core/stream</module>
+    <module>core/state</module>
+    <module>exchange/matching</module>
+    <module>exchange/oms</module>
+    <module>exchange/bus</module>
+    <module>edge/client</module>
+    <module>edge/gateway</module>
+    <module>edge/websocket</module>
+    <module>edge/fix</module>
+    <module>edge/ledger</module>
+    <module>edge/kafka</module>
+    <module>server/node</module>
+    <module>server/warmup</module>
+    <module>server/operations</module>
+    <module>server/monitoring</module>
+    <module>server/cli</module>
+    <module>testing/lab</module>
+    <module>testing/simulator</module>
+    <module>testing/testkit</module>
   </modules>
 
   <properties>

@@ -1,0 +1,10 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.kestrel</groupId><artifactId>kestrel-parent</artifactId><version>0.4.0</version><relativePath>../../pom.xml</relativePath></parent>
+  <artifactId>kestrel-bus</artifactId>
+  <description>The built-in bus</description>
+  <dependencies>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-stream</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,60 @@
+package io.kestrel.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.testkit.Checkout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** An earlier release, taken from the repository's history. Its own {@code ./kestrel} builds it, once for a checkout. */
+final class PreviousRelease {
+    private static final Map<String, String> COMMITS = Map.of(
+            "0.2.0", "bef52c74b96cccd9d6fe1f001af97425030dd174",
+            "0.3.0", "935569bdd73e00b85a33dc9413a898dfc7119eec");
+
+    private final String commit;
+    private final Path home;
+
+    /** Skips the test in a tree that has no history. A clone that lacks the commit fails it in CI. */
+    PreviousRelease(String version) throws IOException {
+        commit = requireNonNull(COMMITS.get(version));
+        home = Path.of("target", commit).toAbsolutePath();
+        if (!Files.exists(home)) {
+            assumeTrue(
+                    Files.exists(Checkout.file(".git")),
+                    "an earlier release is built from git's history, and there is none");
+            Path unpacked = Files.createTempDirectory(Files.createDirectories(Path.of("target")), "release-")
+                    .toAbsolutePath();
+            String archive = unpacked.resolve("sources.tar").toString();
+            Run export = Run.of(List.of(
+                    Programs.find("git").toString(), "-C", Checkout.ROOT.toString(), "archive", "-o", archive, commit));
+            assumeTrue(
+                    export.exit() == 0 || System.getenv("CI") != null,
+                    "git cannot export " + commit + "; try git fetch --unshallow. " + export.err());
+            export.lines();
+            Run.of(List.of("tar", "-xf", archive, "-C", unpacked.toString())).lines();
+            Files.move(unpacked, home);
+        }
+    }
+
+    /** Runs that release's command, whose nodes are then of that release too. */
+    List<String> ok(TestCluster local, String command) {
+        List<String> line = new ArrayList<>(List.of(home.resolve("kestrel").toString()));
+        line.addAll(List.of(command.split(" ", -1)));
+        line.addAll(List.of("--config", Cluster.fileIn(local.dir()).toString()));
+        return Run.of(line).lines();
+    }
+
+    boolean runsIn(long pid) {
+        return ProcessHandle.of(pid)
+                .flatMap(process -> process.info().commandLine())
+                .orElseThrow()
+                .contains(commit);
+    }
+}

@@ -1,0 +1,145 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.SimLink;
+import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot has many pieces, and a follower with a slow disk takes seconds to fetch it. */
+class LongFetchTest {
+    private final Scenario scenario = new Scenario(3);
+    private final Replica leader = scenario.awaitLeader("oms-1");
+    private final Replica empty = scenario.peersOf(leader).get(0);
+
+    LongFetchTest() {
+        scenario.replaceDisk(empty, SimDisk.Backup.EMPTY);
+        scenario.waitSeconds(9);
+        scenario.trade(1_000);
+        scenario.exchange.operator().change(1, new OmsChange.AddAccounts(new AccountRange(1_001, 11_000, 1)));
+        // An account takes memory once it has held something.
+        for (long amount : new long[] {1, -1}) {
+            List<OmsChange.Movement> movements = IntStream.rangeClosed(1_001, 11_000)
+                    .mapToObj(account -> new OmsChange.Movement(account, 0, amount))
+                    .toList();
+            scenario.exchange.operator().change(1, new OmsChange.Transfer("move" + amount, movements));
+            scenario.exchange.await("the funds have moved", scenario.exchange.operator()::isIdle);
+        }
+        scenario.waitSeconds(5);
+        scenario.snapshot(leader);
+        empty.host().disk().setSlow(true);
+        empty.host().start();
+    }
+
+    @Test
+    void itGoesOnAfterEachSilenceOfTheLeader() {
+        requireAnEndDespite(replica -> {
+            scenario.isolateFromPeers(replica);
+            scenario.world.runFor(400 * World.MILLIS);
+            scenario.world.network().mendAll();
+        });
+    }
+
+    @Test
+    void itGoesOnOverEachNewLink() {
+        requireAnEndDespite(
+                replica -> scenario.world.network().linksOf(replica.host()).forEach(SimLink::reset));
+    }
+
+    @Test
+    void theLeaderDoesNotCountOnAnAdmittedFollowerThatIsFetching() {
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        scenario.waitSeconds(1);
+        empty.host().crash();
+        scenario.waitSeconds(9);
+        scenario.trade(1_000);
+        scenario.snapshot(leader);
+        empty.host().disk().setSlow(true);
+        empty.host().start();
+        awaitFetch();
+        scenario.world.runFor(200 * World.MILLIS);
+
+        assertThat(scenario.statusOf(empty).waitingFor()).startsWith("a snapshot");
+        assertThat(scenario.statusOf(leader).keepingUp()).hasSize(2).doesNotContain(empty.name());
+    }
+
+    @Test
+    void itEndsUnderALoadThatOutgrowsTheKeptLog() {
+        assertThat(appliedUnderLoad()).isPositive();
+        assertThat(scenario.logOf(empty))
+                .filteredOn(line -> line.startsWith("installed a snapshot"))
+                .hasSize(1);
+    }
+
+    /** The log is in memory, so this leader cannot keep it for as long as the fetch takes. */
+    @Test
+    void itEndsAlsoIfTheLeaderHasNoMemoryToSpare() {
+        leader.limitMemory(5_000_000);
+
+        long appliedIndex = appliedUnderLoad();
+
+        KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+    }
+
+    @Test
+    void aLeaderThatIsShortOfDiskKeepsNoMoreLogForIt() {
+        awaitFetch();
+        scenario.trade(2_000);
+        long snapshotIndex = scenario.statusOf(leader).snapshotIndex();
+        scenario.trade(2_000);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
+        empty.host().disk().setStuck(true);
+
+        // It has nobody to hand over to.
+        scenario.peersOf(leader).get(1).host().disk().setNearlyFull(true);
+        scenario.waitSeconds(2);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
+        leader.host().disk().setNearlyFull(true);
+        scenario.waitSeconds(3);
+
+        assertThat(leader.hasRole("leader")).isTrue();
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isGreaterThan(snapshotIndex);
+    }
+
+    private void awaitFetch() {
+        scenario.exchange.await(
+                "it fetches",
+                () -> empty.status()
+                        .filter(status -> status.waitingFor().startsWith("a snapshot"))
+                        .isPresent());
+    }
+
+    private long appliedUnderLoad() {
+        for (long endNs = scenario.world.nowNs() + 4 * World.SECONDS; scenario.world.nowNs() < endNs; ) {
+            scenario.trade(500);
+        }
+        long appliedIndex = scenario.statusOf(empty).appliedIndex();
+
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        return appliedIndex;
+    }
+
+    private void requireAnEndDespite(Consumer<Replica> fault) {
+        int faults = 0;
+        for (; faults < 30 && scenario.statusOf(empty).appliedIndex() == 0; faults++) {
+            scenario.world.runFor(500 * World.MILLIS);
+            fault.accept(empty);
+        }
+
+        assertThat(faults).isLessThan(30);
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        scenario.handOver(empty);
+        scenario.trade(20);
+    }
+}

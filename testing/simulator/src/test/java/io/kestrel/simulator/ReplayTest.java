@@ -1,0 +1,330 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.Tuning;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.fault.Silence;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.SimDisk;
+import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member has seconds of log to replay, because its processor is slow and no snapshot was ever due by size. */
+class ReplayTest {
+    private static final long SLOW_STEP_NS = 500 * World.MICROS;
+
+    private final Scenario scenario = new Scenario(
+            new Shape(3, 1, 1, 1, new Tuning(100, 64 << 10, 1 << 30, 4 << 10, 16 << 10, 100, 1 << 30, 1 << 20)));
+    private final Replica leader = scenario.awaitLeader("oms-1");
+    private final Replica current = scenario.peersOf(leader).get(0);
+    private final Replica replaying = scenario.peersOf(leader).get(1);
+
+    ReplayTest() {
+        scenario.trade(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outputDoesNotWaitForAFollowersReplay(boolean rebooted) {
+        Silence silence = new Silence(scenario.exchange);
+        restartSlowly(rebooted);
+
+        leader.host().crash();
+        silence.requireShort("the leader dies");
+
+        assertThat(isReplaying(replaying)).isTrue();
+        assertThat(replaying.hasRole("recovering")).isEqualTo(rebooted);
+        finish();
+    }
+
+    @Test
+    void aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays() {
+        restartSlowly(false);
+        // Leases and trims are commands too. A check follows each within 100 ms.
+        for (long lastIndex = 0; lastIndex < scenario.statusOf(leader).lastIndex(); ) {
+            lastIndex = scenario.statusOf(leader).lastIndex();
+            scenario.world.runFor(110 * World.MILLIS);
+        }
+        leader.host().crash();
+        DivergenceTest.inventMoney(current);
+
+        requireNeverLeads(current);
+    }
+
+    @Test
+    void aReplicaThatDivergedUnderLoadDoesNotLeadBesideOneThatReplays() {
+        restartSlowly(false);
+        DivergenceTest.inventMoney(current);
+        scenario.exchange.traders().send(20);
+        scenario.world.runFor(150 * World.MILLIS);
+        leader.host().crash();
+
+        requireNeverLeads(current);
+    }
+
+    /** Only one member has applied these entries, and output may not wait for a second. */
+    @Test
+    void aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays() {
+        restartSlowly(false);
+        long checkedIndex = scenario.statusOf(current).appliedIndex();
+        scenario.exchange.topUp();
+        scenario.exchange.await("it is committed", scenario.exchange.operator()::isIdle);
+        assertThat(scenario.statusOf(leader).commitIndex()).isGreaterThan(checkedIndex);
+        leader.host().crash();
+        DivergenceTest.inventMoney(current);
+
+        scenario.awaitLog(current, "elected");
+        boolean led = scenario.world.runUntil(() -> current.hasRole("leader"), World.SECONDS);
+
+        assertThat(isReplaying(replaying)).isTrue();
+        KnownBug.expectFailure("S15", () -> assertThat(led).isFalse());
+    }
+
+    @Test
+    void aReplayGoesNoFasterThanTheDiskTakesItsOutput() {
+        for (int i = 0; i < 4; i++) {
+            scenario.trade(10_000);
+        }
+        replaying.host().crash();
+        replaying.host().disk().setStuck(true);
+        replaying.host().start();
+        scenario.waitSeconds(1);
+
+        // The limit is 1 MiB here. The reports alone are half as much again.
+        assertThat(scenario.statusOf(replaying).appliedIndex())
+                .isLessThan(scenario.statusOf(leader).appliedIndex() * 4 / 5);
+        assertThat(isReplaying(replaying)).isTrue();
+        replaying.host().disk().setStuck(false);
+        finish();
+    }
+
+    @Test
+    void aStateThatWasNeverComparedWaitsForTheReplay() {
+        restartSlowly(false);
+        scenario.isolateFromPeers(current);
+        leader.host().crash();
+        DivergenceTest.inventMoney(current);
+        scenario.snapshot(current);
+        current.host().crash();
+        scenario.world.network().mendAll();
+        current.host().start();
+        current.tamper(machine -> {}); // The simulator's own comparison of digests would end the run.
+
+        requireNeverLeads(current);
+    }
+
+    @Test
+    void afterAPowerCutTheFirstMemberToHaveReplayedServes() {
+        Silence silence = new Silence(scenario.exchange);
+        scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
+        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+
+        scenario.awaitLog(current, "elected");
+        scenario.world.runFor(300 * World.MILLIS);
+
+        assertThat(current.hasRole("leader")).isTrue();
+        scenario.trade(20);
+        silence.requireShort("power returns");
+        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenAllMustReplayNobodyIsElectedUntilItCanServe(boolean rebooted) {
+        List<Host> hosts = scenario.group("oms-1").hosts();
+        hosts.forEach(rebooted ? Host::cutPower : Host::crash);
+        hosts.forEach(host -> host.setStepNs(SLOW_STEP_NS));
+        scenario.forgetHistory();
+        long startNs = scenario.world.nowNs();
+
+        hosts.forEach(Host::start);
+
+        scenario.exchange.await(
+                "an election",
+                () -> scenario.group("oms-1").replicas().stream()
+                        .anyMatch(replica ->
+                                scenario.logOf(replica).stream().anyMatch(line -> line.startsWith("elected"))));
+        long electedNs = scenario.world.nowNs();
+        scenario.awaitLeader("oms-1");
+        assertThat(electedNs - startNs).as("the replay").isGreaterThan(3 * World.SECONDS);
+        assertThat(scenario.world.nowNs() - electedNs).isLessThan(World.SECONDS);
+        finish();
+    }
+
+    @Test
+    void aSnapshotOfAStateThatWasComparedNeedsNobodyElsesReplay() {
+        scenario.waitSeconds(1);
+        // With no gateway there are no leases, and so the state stays as it is.
+        scenario.exchange.gateways().forEach(Host::crash);
+        scenario.waitSeconds(15);
+        scenario.snapshot(current);
+        scenario.group("oms-1").hosts().forEach(Host::cutPower);
+        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
+
+        scenario.group("oms-1").hosts().forEach(Host::start);
+
+        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(current);
+        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasReplayedIsTakenBackIfAForcedAdmissionGaveItUp(boolean fromASnapshot) {
+        if (fromASnapshot) {
+            scenario.snapshot(leader);
+        }
+        scenario.exchange.drainAndAudit();
+        current.host().crash();
+        // The simulator must not see the entries that are to be lost, or it would hold the group to them.
+        List.of(leader, replaying).forEach(replica -> replica.tamper(machine -> {}));
+        scenario.group("bus-1").hosts().forEach(Host::crash);
+        scenario.waitSeconds(1);
+        Position kept = scenario.output(leader, "changes-1").last();
+        scenario.exchange.topUp();
+        scenario.exchange.topUp();
+        scenario.waitSeconds(1);
+        Position lost = scenario.output(leader, "changes-1").last();
+        assertThat(lost.id()).isGreaterThan(kept.id());
+        leader.host().crash();
+        scenario.replaceDisk(replaying, SimDisk.Backup.EMPTY);
+        List.of(current, replaying).forEach(replica -> replica.host().start());
+        scenario.waitSeconds(1);
+        // The command prepares every member that runs.
+        scenario.await(
+                scenario.exchange.operator().control(current, call -> new NodeMessage.KeepRevoked(call, List.of())));
+        scenario.await(scenario.exchange.operator().control(replaying, NodeMessage.ForceAdmission::new));
+        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(current);
+        scenario.isolateFromPeers(leader);
+        leader.host().start();
+        leader.tamper(machine -> {});
+        scenario.waitSeconds(1);
+        assertThat(scenario.output(leader, "changes-1").last()).isEqualTo(lost);
+
+        scenario.world
+                .network()
+                .mend(scenario.group("oms-1").hosts(), scenario.group("oms-1").hosts());
+
+        scenario.awaitLog(leader, "went back to entry");
+        scenario.waitSeconds(2);
+        Position agreed = scenario.output(current, "changes-1").last();
+        assertThat(agreed).isNotEqualTo(lost);
+        assertThat(scenario.await(scenario.exchange.operator().read(leader, "changes-1", kept.id(), agreed.id())))
+                .isEqualTo(agreed);
+        scenario.handOver(leader);
+    }
+
+    @Test
+    void theLogContradictsAReplicaThatDivergesAsItReplays() {
+        List<Replica> others = scenario.peersOf(current);
+        scenario.group("oms-1").hosts().forEach(host -> host.crash());
+        scenario.group("oms-1").hosts().forEach(host -> host.setStepNs(SLOW_STEP_NS));
+        current.host().setStepNs(SLOW_STEP_NS / 5);
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+        scenario.exchange.await(
+                current + " is far ahead", () -> scenario.statusOf(current).appliedIndex() > 3_000);
+
+        DivergenceTest.inventMoney(current);
+        current.host().setStepNs(0);
+        scenario.waitSeconds(1);
+
+        assertThat(others).allMatch(this::isReplaying);
+        assertThat(scenario.logOf(current))
+                .anyMatch(line -> line.startsWith("elected"))
+                .noneMatch(line -> line.startsWith("leading"));
+    }
+
+    @Test
+    void aWinnerWithMuchToReplayGivesWayToAMemberWithASnapshot() {
+        scenario.peersOf(replaying).forEach(scenario::snapshot);
+        scenario.handOver(replaying);
+        scenario.isolateFromPeers(replaying);
+        scenario.exchange.traders().send(5);
+        scenario.world.runFor(20 * World.MILLIS);
+        scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
+        scenario.world.network().mendAll();
+        scenario.forgetHistory();
+        replaying.host().setStepNs(SLOW_STEP_NS);
+        scenario.group("oms-1").hosts().forEach(host -> host.start());
+
+        scenario.awaitLog(replaying, "by all members");
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.group("oms-1").leader()).isPresent().get().isNotEqualTo(replaying);
+        assertThat(isReplaying(replaying)).isTrue();
+        finish();
+    }
+
+    @Test
+    void aLeaderServesUntilTheMemberThatIsToTakeOverHasReplayed() {
+        Silence silence = new Silence(scenario.exchange);
+        restartSlowly(false);
+
+        scenario.await(scenario.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, replaying.name())));
+        silence.requireShort("a handover is asked for");
+        assertThat(leader.hasRole("leader")).isTrue();
+        replaying.host().setStepNs(0);
+
+        assertThat(scenario.awaitSuccessorOf(leader)).isEqualTo(replaying);
+        finish();
+    }
+
+    @Test
+    void aSnapshotIsDueAfterFiveSecondsOfApplying() {
+        assertThat(scenario.statusOf(replaying).snapshotIndex()).isZero();
+        replaying.host().setStepNs(SLOW_STEP_NS / 5);
+        for (int i = 0; i < 60; i++) {
+            scenario.trade(2_500);
+        }
+
+        assertThat(scenario.statusOf(replaying).snapshotIndex()).isPositive();
+        assertThat(scenario.statusOf(current).snapshotIndex()).isZero();
+    }
+
+    private void restartSlowly(boolean rebooted) {
+        if (rebooted) {
+            replaying.host().cutPower();
+        } else {
+            replaying.host().crash();
+        }
+        // It must still be replaying when the test ends, and one that has rebooted is given longer to rejoin first.
+        replaying.host().setStepNs(rebooted ? 2 * SLOW_STEP_NS : SLOW_STEP_NS);
+        replaying.host().start();
+        scenario.world.runFor((rebooted ? 3_000 : 1_000) * World.MILLIS);
+        scenario.forgetHistory();
+    }
+
+    private boolean isReplaying(Replica replica) {
+        return scenario.statusOf(replica).appliedIndex()
+                < scenario.statusOf(replica).commitIndex() - 100;
+    }
+
+    private void requireNeverLeads(Replica diverged) {
+        scenario.waitSeconds(2);
+        assertThat(isReplaying(replaying)).isTrue();
+        leader.host().start();
+        replaying.host().setStepNs(0);
+        scenario.awaitLog(diverged, "has diverged");
+        assertThat(scenario.logOf(diverged))
+                .anyMatch(line -> line.startsWith("elected"))
+                .noneMatch(line -> line.startsWith("leading"));
+        finish();
+    }
+
+    private void finish() {
+        scenario.world.hosts().forEach(host -> host.setStepNs(0));
+        scenario.healAndAudit();
+    }
+}

@@ -1,0 +1,183 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.protocol.TimeInForce.GTC;
+import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
+import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TraderOptions;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.TraderMessage;
+import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.SimLink;
+import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cancel-on-disconnect while order management holds every gateway's batches back. */
+class HeldRequestsTest {
+    private final TradingFloor floor = new TradingFloor();
+    private final Seat alice = floor.logOn(FIRST_ACCOUNT, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
+
+    HeldRequestsTest() {
+        alice.order(1, true, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+    }
+
+    @Test
+    void aConnectedTraderKeepsItsSessionAndItsOrders() {
+        hold(1);
+        for (int other = 1; other <= 40; other++) {
+            floor.open(FIRST_ACCOUNT + other, TraderOptions.DEFAULT, WATCHED);
+        }
+        alice.order(1, true, GTC);
+        hold(6);
+        leader().host().crash();
+        floor.world.runFor(20 * World.MILLIS);
+        hold(6);
+
+        floor.await("the order is answered", () -> alice.answers.size() == 2);
+        assertThat(alice.disconnects).isEmpty();
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
+    }
+
+    @Test
+    void theOrdersGoWhenTheGatewayDies() {
+        hold(7);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(1);
+        floor.gatewayHost.cutPower();
+        hold(6);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    void theOrdersGoWhenTheTraderLeaves() {
+        floor.exchange.awaitTrading();
+        floor.logOn(FIRST_ACCOUNT + 1, WATCHED);
+        hold(1);
+        alice.session.close();
+        hold(2);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    /** The gateway has stopped reading her, so it would not hear her heartbeats either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOrdersOfAPausedTraderGoOnlyWithHerHost(boolean dies) {
+        floodUntilPaused();
+        if (dies) {
+            floor.desk.cutPower();
+        }
+        hold(8);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(dies ? 0 : 1);
+    }
+
+    @Test
+    void theOrdersOfAPausedTraderGoWhenSheFreezes() {
+        floodUntilPaused();
+        floor.desk.pause();
+        hold(8);
+        int left = floor.orders(FIRST_ACCOUNT).size();
+
+        KnownBug.expectFailure("O3", () -> assertThat(left).isZero());
+    }
+
+    @Test
+    void theLogonOfAClientThatHasGoneOustsNobody() {
+        floor.world.network().cut(List.of(floor.gatewayHost), List.of(leader().host()));
+        Seat gone = floor.open(FIRST_ACCOUNT, TraderOptions.DEFAULT, WATCHED);
+        floor.world.runFor(100 * World.MILLIS);
+        gone.session.close();
+        Seat successor = floor.logOn(FIRST_ACCOUNT, TradingFloor.OTHER);
+        floor.world.network().mendAll();
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(successor.end).isNull();
+        assertThat(successor.disconnects).isEmpty();
+    }
+
+    /** The client's host has died, so no close comes. */
+    @ParameterizedTest
+    @CsvSource({"cut, 1100", "cut while following, 1100", "paused, 1100", "paused, 0", "on its way, 0"})
+    void theLateLogonOfASilentClientOustsNobody(String fault, long afterSuccessorMs) {
+        if (!fault.equals("cut")) {
+            floor.logOn(FIRST_ACCOUNT + 2, WATCHED);
+        }
+        TradingFloor.Raw dead = floor.connect(Keys.of(Scope.TRADE, "" + FIRST_ACCOUNT));
+        if (fault.equals("paused")) {
+            floor.world.runFor(10 * World.MILLIS);
+            floor.gatewayHost.pause();
+        } else if (fault.equals("on its way")) {
+            ((SimLink) dead.link()).stall(500 * World.MILLIS);
+        } else {
+            floor.world
+                    .network()
+                    .cut(
+                            List.of(floor.gatewayHost),
+                            floor.exchange.group("oms-1").hosts());
+        }
+        dead.send(new TraderMessage.Logon(
+                TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000));
+        floor.world.runFor(100 * World.MILLIS);
+        Seat successor = floor.logOn(FIRST_ACCOUNT, TradingFloor.OTHER);
+        floor.world.runFor(afterSuccessorMs * World.MILLIS);
+        floor.world.network().mendAll();
+        floor.gatewayHost.resume();
+        floor.await("the late logon is answered", () -> !dead.messages.isEmpty());
+
+        assertThat(dead.messages)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        TraderMessage.Closed.class,
+                        closed -> assertThat(closed.cause().isRetryable()).isTrue());
+        floor.world.runFor(World.SECONDS);
+        assertThat(successor.end).isNull();
+        assertThat(successor.disconnects).isEmpty();
+    }
+
+    @Test
+    void ofTwoHeldTakeOversOneWins() {
+        hold(1);
+        Seat one = floor.open(FIRST_ACCOUNT, TraderOptions.DEFAULT, WATCHED);
+        Seat other = floor.open(FIRST_ACCOUNT, TraderOptions.DEFAULT, TradingFloor.OTHER);
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(List.of(one, other))
+                .filteredOn(seat -> seat.session.isLoggedOn())
+                .hasSize(1);
+        assertThat(List.of(one, other))
+                .filteredOn(seat -> seat.end == CloseCause.SUPERSEDED)
+                .hasSize(1);
+    }
+
+    private void floodUntilPaused() {
+        hold(1);
+        for (int order = 0; order < 20_000; order++) {
+            alice.order(1, true, GTC);
+        }
+        hold(2);
+    }
+
+    private Replica leader() {
+        return floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
+    }
+
+    /** The hold outlasts this by half a second. */
+    private void hold(int seconds) {
+        for (int half = 0; half < 2 * seconds; half++) {
+            var unused = floor.exchange
+                    .operator()
+                    .control(leader(), call -> new NodeMessage.HoldInput(call, NodeMessage.HoldInput.MAX_MILLIS));
+            floor.world.runFor(500 * World.MILLIS);
+        }
+    }
+}
