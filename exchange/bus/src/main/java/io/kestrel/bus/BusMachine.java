@@ -28,7 +28,7 @@ import org.agrona.DirectBuffer;
  * own streams and consumers always have room. Any other stream counts against whoever made it.
  */
 public final class BusMachine implements Machine {
-    private static final int RULES = 4;
+    private static final int RULES = 5;
 
     /** The first rules' one limit, which any key could use up. */
     private static final int FIRST_MAX_STREAMS = 1024;
@@ -302,7 +302,7 @@ public final class BusMachine implements Machine {
 
     /** Until the fourth rules start, the bytes are those of the releases that do not know them. */
     private DirectBuffer sealed() {
-        return STATE.seal(state(), new Writer(), rules >= 4 ? 4 : 2);
+        return STATE.seal(state(), new Writer(), rules >= 4 ? rules : 2);
     }
 
     private State state() {

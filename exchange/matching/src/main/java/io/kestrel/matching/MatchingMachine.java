@@ -34,6 +34,7 @@ public final class MatchingMachine implements Machine {
     private static final int LAYOUT_VERSION = 6;
     static final int LAYOUT_OF_RULES_3 = 8;
     static final int LAYOUT_OF_RULES_4 = 9;
+    static final int LAYOUT_OF_RULES_5 = 10;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
@@ -56,7 +57,7 @@ public final class MatchingMachine implements Machine {
     }
 
     MatchingMachine(int group, Outboxes outboxes, Tuning tuning) {
-        memory.since(LAYOUT_OF_RULES_4);
+        memory.since(LAYOUT_OF_RULES_5);
         sliceOrders = tuning.sliceOrders();
         queues = new Queues(memory, tuning, ruleBook);
         this.group = group;
@@ -152,7 +153,9 @@ public final class MatchingMachine implements Machine {
     @Override
     public void startRules(int version, long timeMs) {
         ruleBook.start(version);
-        if (ruleBook.hasRules4()) {
+        if (ruleBook.hasRules5()) {
+            memory.startLayout(LAYOUT_OF_RULES_5);
+        } else if (ruleBook.hasRules4()) {
             memory.startLayout(LAYOUT_OF_RULES_4);
         } else if (ruleBook.hasRules3()) {
             memory.startLayout(LAYOUT_OF_RULES_3);

@@ -13,7 +13,7 @@ final class RuleBook {
      * Raise it with any change to the results of some request, and keep the old behaviour for lower versions. Version 2
      * gives results their time.
      */
-    static final int KNOWN = 4;
+    static final int KNOWN = 5;
 
     private final LongArray started;
 
@@ -47,6 +47,10 @@ final class RuleBook {
 
     boolean hasRules4() {
         return started.get(0) >= 4;
+    }
+
+    boolean hasRules5() {
+        return started.get(0) >= 5;
     }
 
     /** The version never falls. */

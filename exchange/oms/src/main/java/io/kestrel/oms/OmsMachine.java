@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
-    public static final int RULES_VERSION = 4;
+    public static final int RULES_VERSION = 5;
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
@@ -282,6 +282,9 @@ public final class OmsMachine implements Machine {
         }
         if (version >= 4) {
             state.memory.startLayout(OmsState.LAYOUT_OF_RULES_4);
+        }
+        if (version >= 5) {
+            state.memory.startLayout(OmsState.LAYOUT_OF_RULES_5);
         }
         if (before < 2 && version >= 2) {
             state.startRules2();

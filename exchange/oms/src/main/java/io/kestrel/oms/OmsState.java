@@ -14,12 +14,15 @@ final class OmsState {
     static final int LAYOUT_OF_RULES_2 = 7;
     static final int LAYOUT_OF_RULES_3 = 8;
     static final int LAYOUT_OF_RULES_4 = 9;
+    static final int LAYOUT_OF_RULES_5 = 10;
 
     final Memory memory = new Memory(OLDEST_LAYOUT);
     /** For arrays that must stay unchanged until the third rules start. */
     final Memory sinceRules3 = memory.since(LAYOUT_OF_RULES_3);
     /** Likewise for the fourth. */
     final Memory sinceRules4 = memory.since(LAYOUT_OF_RULES_4);
+    /** Likewise for the fifth. */
+    final Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
 
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);

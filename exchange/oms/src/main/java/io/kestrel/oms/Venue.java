@@ -101,6 +101,10 @@ final class Venue {
         return get(RULES_VERSION) >= 4;
     }
 
+    boolean hasRules5() {
+        return get(RULES_VERSION) >= 5;
+    }
+
     /** A backup from under the first rules needs no note: the opening comes with the second. */
     void noteRestored() {
         if (hasRules2()) {

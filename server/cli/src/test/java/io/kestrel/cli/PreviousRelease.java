@@ -15,8 +15,12 @@ import java.util.Map;
 /** An earlier release, taken from the repository's history. Its own {@code ./kestrel} builds it, once for a checkout. */
 final class PreviousRelease {
     private static final Map<String, String> COMMITS = Map.of(
-            "0.2.0", "bef52c74b96cccd9d6fe1f001af97425030dd174",
-            "0.3.0", "935569bdd73e00b85a33dc9413a898dfc7119eec");
+            "0.2.0",
+            "bef52c74b96cccd9d6fe1f001af97425030dd174",
+            "0.3.0",
+            "935569bdd73e00b85a33dc9413a898dfc7119eec",
+            "0.4.0",
+            "5eb6bcf53fd399295365429f6c9a48c6456edd1a");
 
     private final String commit;
     private final Path home;

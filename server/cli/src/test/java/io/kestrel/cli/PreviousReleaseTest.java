@@ -29,7 +29,7 @@ class PreviousReleaseTest {
     private static final int FIRST_REQUESTS = 300_000;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
     void eachReleaseLeadsTheOtherAndInstallsItsSnapshotsAndThenTheNewRulesStart(String version, @TempDir Path dir)
             throws IOException {
         PreviousRelease old = new PreviousRelease(version);
@@ -86,7 +86,7 @@ class PreviousReleaseTest {
 
     /** The releases fence differently, and each must read what the other leaves in the topics and the consumers' tables. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
     void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(String version, @TempDir Path dir, @TempDir Path brokers)
             throws IOException {
         PreviousRelease old = new PreviousRelease(version);

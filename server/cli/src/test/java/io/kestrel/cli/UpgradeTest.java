@@ -40,7 +40,8 @@ class UpgradeTest {
         return Stream.of(
                 new Release("0.1.0-venue", Set.of("2"), "2", "published no changes"),
                 new Release("0.2.0", Set.of(), "9-2", "payout"),
-                new Release("0.3.0", Set.of(), "9-2", "payout"));
+                new Release("0.3.0", Set.of(), "9-2", "payout"),
+                new Release("0.4.0", Set.of(), "9-2", "payout"));
     }
 
     @TempDir
