@@ -61,7 +61,7 @@ final class Administration {
             if (ordered) {
                 recent.requireNotOvertaken(call);
             }
-            List<Change.Event> effects = apply(call, timeMs);
+            List<Change.Event> effects = call.change().match(new Effects(call, timeMs));
             entry = state.auditTrail.add(timeMs, call.by(), action, "");
             if (!reserves) {
                 publish(entry, effects);
@@ -90,56 +90,101 @@ final class Administration {
         }
     }
 
-    /** Returns what a ledger needs to know of it. */
-    private List<Change.Event> apply(OmsCall.Admin call, long timeMs) {
-        OmsChange change = call.change();
-        if (change instanceof Transfer transfer) {
+    /** Applies one change, and returns what a ledger needs to know of it. */
+    private final class Effects implements OmsChange.Cases<List<Change.Event>> {
+        private final OmsCall.Admin call;
+        private final long timeMs;
+
+        Effects(OmsCall.Admin call, long timeMs) {
+            this.call = call;
+            this.timeMs = timeMs;
+        }
+
+        @Override
+        public List<Change.Event> on(Transfer transfer) {
             return treasury.transfer(transfer, call.clearedBy(), timeMs);
-        } else if (change instanceof ListInstruments list) {
+        }
+
+        @Override
+        public List<Change.Event> on(ListInstruments list) {
             return openingStreams(new ListingDraft(state).list(list.instruments()));
-        } else if (change instanceof OmsChange.CopyListings copy) {
+        }
+
+        @Override
+        public List<Change.Event> on(OmsChange.CopyListings copy) {
             return openingStreams(new ListingDraft(state).copy(copy));
-        } else if (change instanceof OmsChange.AddAsset add) {
+        }
+
+        @Override
+        public List<Change.Event> on(OmsChange.AddAsset add) {
             return new ListingDraft(state).name(add);
-        } else if (change instanceof Revoke revoke) {
+        }
+
+        @Override
+        public List<Change.Event> on(Revoke revoke) {
             revoke(revoke.key());
             return List.of(ChangeWriter.revoked(revoke.key()));
         }
-        applySetting(change);
-        return List.of();
-    }
 
-    private List<Change.Event> openingStreams(List<Change.Event> listed) {
-        matching.openStreams();
-        return listed;
-    }
-
-    private void applySetting(OmsChange change) {
-        if (change instanceof SetSupplyCap supply) {
+        @Override
+        public List<Change.Event> on(SetSupplyCap supply) {
             treasury.setSupplyCap(supply.cap());
-        } else if (change instanceof OmsChange.ClearAlarm clear) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(OmsChange.ClearAlarm clear) {
             long strays = state.venue.get(Venue.STRAY_RESULTS);
             refuseIf(
                     strays > clear.strayResults(),
                     "there are now " + strays + " contradictions, not " + clear.strayResults());
             state.venue.clearAlarms();
-        } else if (change instanceof AddAccounts add) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(AddAccounts add) {
             addAccounts(add.accounts());
-        } else if (change instanceof SetTrading trading) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(SetTrading trading) {
             setTrading(trading);
-        } else if (change instanceof StopAccount stop) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(StopAccount stop) {
             stop(stop);
-        } else if (change instanceof SetLimits limits) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(SetLimits limits) {
             setLimits(limits);
-        } else if (change instanceof OmsChange.SetCapacity set) {
+            return List.of();
+        }
+
+        @Override
+        public List<Change.Event> on(OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());
-        } else {
-            int version = ((SetRules) change).version();
-            refuseIf(
-                    version < state.venue.rulesVersion(),
-                    "the rules are at version " + state.venue.rulesVersion() + " and cannot go back");
+            return List.of();
         }
+
+        @Override
+        public List<Change.Event> on(SetRules rules) {
+            refuseIf(
+                    rules.version() < state.venue.rulesVersion(),
+                    "the rules are at version " + state.venue.rulesVersion() + " and cannot go back");
+            return List.of();
+        }
+    }
+
+    private List<Change.Event> openingStreams(List<Change.Event> listed) {
+        matching.openStreams();
+        return listed;
     }
 
     private void setTrading(SetTrading trading) {

@@ -30,7 +30,7 @@ final class AuditText {
 
     static String of(OmsChange change) {
         StringBuilder line = new StringBuilder();
-        describe(change)
+        change.match(new Description())
                 .codePoints()
                 .limit(MAX_CHARS)
                 .forEach(c -> line.appendCodePoint(Character.isISOControl(c) ? '?' : c));
@@ -49,40 +49,78 @@ final class AuditText {
                 + ")";
     }
 
-    private static String describe(OmsChange change) {
-        if (change instanceof Transfer transfer) {
+    private static final class Description implements OmsChange.Cases<String> {
+        @Override
+        public String on(Transfer transfer) {
             return "transfer " + transfer.key() + ": " + firstOf(transfer.movements(), Treasury::describe);
-        } else if (change instanceof SetSupplyCap supply) {
+        }
+
+        @Override
+        public String on(SetSupplyCap supply) {
             return "set the supply cap to " + supply.cap();
-        } else if (change instanceof ListInstruments list) {
+        }
+
+        @Override
+        public String on(ListInstruments list) {
             return "list " + firstOf(list.instruments(), AuditText::of);
-        } else if (change instanceof OmsChange.AddAsset add) {
+        }
+
+        @Override
+        public String on(OmsChange.AddAsset add) {
             return (add.revalue() ? "name and revalue " : "name ") + of(add.asset());
-        } else if (change instanceof OmsChange.CopyListings copy) {
+        }
+
+        @Override
+        public String on(OmsChange.CopyListings copy) {
             return "copy " + copy.assets().size() + " assets and "
                     + copy.listings().size() + " instruments from the first group";
-        } else if (change instanceof OmsChange.ClearAlarm clear) {
+        }
+
+        @Override
+        public String on(OmsChange.ClearAlarm clear) {
             return "clear the alarms, with " + clear.strayResults() + " contradictions";
-        } else if (change instanceof AddAccounts add) {
+        }
+
+        @Override
+        public String on(AddAccounts add) {
             AccountRange range = add.accounts();
             return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();
-        } else if (change instanceof SetTrading trading) {
+        }
+
+        @Override
+        public String on(SetTrading trading) {
             return "set " + (trading.instrument() == 0 ? "the venue" : "instrument " + trading.instrument()) + " to "
                     + label(trading.state());
-        } else if (change instanceof StopAccount stop) {
+        }
+
+        @Override
+        public String on(StopAccount stop) {
             return (stop.stopped() ? "stop" : "resume") + " account " + stop.account()
                     + (stop.cancelOrders() ? " and cancel its orders" : "");
-        } else if (change instanceof SetLimits limits) {
+        }
+
+        @Override
+        public String on(SetLimits limits) {
             return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
                     + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";
-        } else if (change instanceof OmsChange.SetCapacity set) {
+        }
+
+        @Override
+        public String on(OmsChange.SetCapacity set) {
             return "set the capacity of " + set.table().label() + " to " + (set.rows() == 0 ? "what fits" : set.rows())
                     + (set.ignoreMemory() ? ", whatever the memory" : "");
-        } else if (change instanceof Revoke revoke) {
+        }
+
+        @Override
+        public String on(Revoke revoke) {
             return "revoke " + label(revoke.key().scope()) + " key "
                     + revoke.key().serial() + " of " + revoke.key().subject();
         }
-        return "set the rules to version " + ((SetRules) change).version();
+
+        @Override
+        public String on(SetRules rules) {
+            return "set the rules to version " + rules.version();
+        }
     }
 
     private static <T> String firstOf(List<T> items, Function<T, String> describe) {
