@@ -49,9 +49,22 @@ public sealed interface BusCall {
         }
     }
 
-    /** The consumer has durably committed the effects of every message through {@code id}. Cursors only rise. */
+    /**
+     * The consumer has durably committed the effects of every message through {@code id}. Cursors only rise.
+     *
+     * @param registration {@link Cursors#registrationOf} the name when the consumer began to read. The commit is refused if the name
+     *     has been retired since, even if it has been registered again
+     */
     @Tag(2)
-    record Commit(String stream, String consumer, long id) implements BusCall {}
+    record Commit(
+            String stream,
+            String consumer,
+            long id,
+            @Since(5) long registration) implements BusCall {
+        public Commit(String stream, String consumer, long id) {
+            this(stream, consumer, id, 0);
+        }
+    }
 
     @Tag(3)
     record Retire(String stream, String consumer, @Since(4) long nextNumber) implements Registration {
@@ -80,19 +93,37 @@ public sealed interface BusCall {
      * A stream's positions after the call. {@code error} is empty unless the call was refused.
      *
      * @param nextNumber the number that the bus group's next {@link Registration} will have, or zero if it does not count them
+     * @param holders the consumers whose registration has a number
      */
     record Cursors(
             String error,
             Position trimmed,
             Position tail,
             List<Cursor> consumers,
-            @Since(4) long nextNumber) {
+            @Since(4) long nextNumber,
+            @Since(5) List<Holder> holders) {
         public static final Codec<Cursors> CODEC = Codec.of(Cursors.class);
 
         public Cursors(String error, Position trimmed, Position tail, List<Cursor> consumers) {
             this(error, trimmed, tail, consumers, 0);
         }
+
+        public Cursors(String error, Position trimmed, Position tail, List<Cursor> consumers, long nextNumber) {
+            this(error, trimmed, tail, consumers, nextNumber, List.of());
+        }
+
+        /** Zero for a name that is not registered, or was registered before registrations had numbers. */
+        public long registrationOf(String consumer) {
+            return holders.stream()
+                    .filter(holder -> holder.consumer.equals(consumer))
+                    .mapToLong(Holder::registration)
+                    .findFirst()
+                    .orElse(0);
+        }
     }
+
+    /** No other registration of this name on this stream ever has the same number. */
+    record Holder(String consumer, long registration) {}
 
     /** How far one consumer has committed. */
     record Cursor(String consumer, long id) {}

@@ -19,13 +19,15 @@ public final class StreamConsumer implements AutoCloseable {
     private final Bus bus;
     private final String stream;
     private final String name;
+    private final long registration;
     private final StreamReader reader;
     private volatile long deliveredId;
 
-    private StreamConsumer(Bus bus, String stream, String name, Chain from) {
+    private StreamConsumer(Bus bus, String stream, String name, long registration, Chain from) {
         this.bus = bus;
         this.stream = stream;
         this.name = name;
+        this.registration = registration;
         this.deliveredId = from.lastId();
         this.reader = bus.read(stream, from);
     }
@@ -41,13 +43,13 @@ public final class StreamConsumer implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new KestrelException(name + " was retired from " + stream + " as it registered"))
                 .id();
-        return new StreamConsumer(bus, stream, name, Chain.after(committedId));
+        return new StreamConsumer(bus, stream, name, cursors.registrationOf(name), Chain.after(committedId));
     }
 
     /** The same, but reads after a position that was stored together with its effects. */
     public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
-        bus.register(stream, name, TIMEOUT);
-        return new StreamConsumer(bus, stream, name, Chain.after(after));
+        long registration = bus.register(stream, name, TIMEOUT).registrationOf(name);
+        return new StreamConsumer(bus, stream, name, registration, Chain.after(after));
     }
 
     /**
@@ -65,13 +67,16 @@ public final class StreamConsumer implements AutoCloseable {
         return messages;
     }
 
-    /** Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. */
+    /**
+     * Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. It fails if the name has
+     * been retired since this consumer was opened.
+     */
     public void commit(long id) {
         if (id > deliveredId) {
             throw new IllegalArgumentException(
                     name + " cannot commit ID " + id + " of " + stream + ": it has read only to " + deliveredId);
         }
-        bus.call(new BusCall.Commit(stream, name, id), TIMEOUT);
+        bus.call(new BusCall.Commit(stream, name, id, registration), TIMEOUT);
     }
 
     /** Stops reading. The name stays registered. */

@@ -94,7 +94,7 @@ final class ConsumerCommands {
                 return;
             }
             // Its cursor holds the trim meanwhile, and a late copy of this cannot move it back.
-            send(cluster, new BusCall.Commit(stream, name, startId));
+            send(cluster, new BusCall.Commit(stream, name, startId, held.registrationOf(name)));
             System.out.println(name + " skips IDs " + (committedId + 1) + " to " + startId + ", and holds " + stream
                     + " after them");
         }
