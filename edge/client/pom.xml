@@ -6,5 +6,6 @@
   <description>The Java client for traders, consumers and operators</description>
   <dependencies>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-protocol</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

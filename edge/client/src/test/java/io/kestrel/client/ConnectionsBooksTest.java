@@ -18,9 +18,8 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Writer;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,10 +45,8 @@ class ConnectionsBooksTest {
     private final Leader leader = new Leader();
 
     @BeforeEach
-    void listen() throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            members.add(new Member("a", new Address("127.0.0.1", free.getLocalPort())));
-        }
+    void listen() {
+        members.add(new Member("a", new Address("127.0.0.1", PortBlock.onePort())));
         node.call(() -> {
             node.network().listen(members.get(0).address(), 1 << 20, leader);
             return leader;

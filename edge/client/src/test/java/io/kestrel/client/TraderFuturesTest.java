@@ -18,9 +18,8 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -84,10 +83,7 @@ class TraderFuturesTest {
     }
 
     private static Address listen(EventLoop gateway) throws IOException {
-        Address address;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = new Address("127.0.0.1", free.getLocalPort());
-        }
+        Address address = new Address("127.0.0.1", PortBlock.onePort());
         return gateway.call(() -> {
             gateway.network().listen(address, TraderMessage.MAX_FRAME_BYTES, new Forgetful());
             return address;

@@ -2,16 +2,14 @@ package io.kestrel.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -23,10 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Real brokers on loopback, each a process of its own, started from Kafka's Maven jars. */
 public final class LocalKafka implements AutoCloseable {
-    private static final int FIRST_PORT = 24_400;
-    private static final int PORTS_A_BROKER = 4;
-    private static final int PORT_BLOCKS = 48;
-
     /** What docs/kafka.md recommends. */
     private static final String TUNED = """
             broker.session.timeout.ms=2000
@@ -38,7 +32,7 @@ public final class LocalKafka implements AutoCloseable {
     private final int count;
     private final Map<Integer, Process> running = new TreeMap<>();
     private final Map<String, String> environment = new HashMap<>();
-    private @Nullable ServerSocket reservation;
+    private @Nullable PortBlock reservation;
     private boolean ownController;
     private String heapFlags = "-Xmx1g";
 
@@ -62,21 +56,12 @@ public final class LocalKafka implements AutoCloseable {
         Thread.currentThread().join();
     }
 
-    /** Finds free ports. Nothing runs until {@link #startAll}. */
+    /** Reserves the ports, of which each broker takes four. Nothing runs until {@link #startAll}. */
     public static LocalKafka on(Path folder, int count) {
-        while (true) {
-            int block = ThreadLocalRandom.current().nextInt(PORT_BLOCKS);
-            int first = FIRST_PORT + 3 * PORTS_A_BROKER * block;
-            if (IntStream.range(first, first + count * PORTS_A_BROKER).allMatch(LocalKafka::isFree)) {
-                var kafka = new LocalKafka(folder, first, count);
-                try {
-                    kafka.reservation = new ServerSocket(FIRST_PORT - 1 - block, 1, InetAddress.getLoopbackAddress());
-                    return kafka;
-                } catch (IOException taken) {
-                    // Another test has these ports, and its brokers are down just now.
-                }
-            }
-        }
+        PortBlock ports = PortBlock.reserve();
+        var kafka = new LocalKafka(folder, ports.first(), count);
+        kafka.reservation = ports;
+        return kafka;
     }
 
     /** With {@code relayed}, clients are sent to {@link #relayPort}, which the caller must forward to the broker. */
@@ -268,15 +253,6 @@ public final class LocalKafka implements AutoCloseable {
             return Brokers.await(admin.describeCluster().nodes()).size();
         } catch (KafkaException notYet) {
             return 0;
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try {
-            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-            return true;
-        } catch (IOException taken) {
-            return false;
         }
     }
 }

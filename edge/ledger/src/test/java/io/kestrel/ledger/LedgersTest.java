@@ -16,6 +16,7 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -107,7 +108,7 @@ class LedgersTest {
         var bus = new GeneratedBus(LAST_ID, 0).trimmedThrough(LAST_ID);
         NodeConfig full = filled(ledger(""));
         NodeClient empty = start(ledger(""), bus);
-        var elsewhere = new Address("127.0.0.1", PostgresTest.freePort());
+        var elsewhere = new Address("127.0.0.1", PortBlock.onePort());
         ledgers.set(0, new NodeConfig(full.name(), NodeConfig.LEDGER, elsewhere, full.dataDir()));
         start(ledgers.get(0), bus);
 
@@ -151,7 +152,7 @@ class LedgersTest {
 
     private NodeConfig ledger(String jdbcUrl) throws IOException {
         String name = "ledger-" + (ledgers.size() + 1);
-        var address = new Address("127.0.0.1", PostgresTest.freePort());
+        var address = new Address("127.0.0.1", PortBlock.onePort());
         ledgers.add(new NodeConfig(name, NodeConfig.LEDGER, address, folder.resolve(name), 64, jdbcUrl));
         return ledgers.get(ledgers.size() - 1);
     }

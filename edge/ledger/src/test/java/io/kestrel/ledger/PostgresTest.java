@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
+import io.kestrel.testkit.PortBlock;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -39,19 +39,13 @@ class PostgresTest extends MendingContract {
     private Path programs = INSTALLED;
     private int port;
 
-    static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
-    }
-
     @BeforeAll
     void startServer() throws Exception {
         assumeTrue(Files.isDirectory(INSTALLED) || System.getenv("CI") != null, "PostgreSQL is not installed");
         try (Stream<Path> versions = Files.list(INSTALLED)) {
             programs = versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
         }
-        port = freePort();
+        port = PortBlock.onePort();
         run("initdb", home, "--no-sync", "--auth=trust", "--username=ledger");
         control("start");
     }
@@ -159,7 +153,7 @@ class PostgresTest extends MendingContract {
     @Test
     void aStandbyThatComesFirstInTheUrlIsPassedOver() throws Exception {
         Path standby = home.resolveSibling(home.getFileName() + "-standby");
-        int standbyPort = freePort();
+        int standbyPort = PortBlock.onePort();
         run(
                 "pg_basebackup",
                 standby,

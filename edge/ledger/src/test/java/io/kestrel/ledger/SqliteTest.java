@@ -21,6 +21,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.testkit.KnownBug;
+import io.kestrel.testkit.PortBlock;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
@@ -47,10 +48,7 @@ class SqliteTest extends MendingContract {
     void aLedgerPostsEveryGroupsTradesAndAnswersForThem() throws Exception {
         var keys = new Keys(Keys.newClusterSecret());
         var ledger = new NodeConfig(
-                "ledger-a",
-                "ledger",
-                new Address("127.0.0.1", PostgresTest.freePort()),
-                folder.resolve("odd? name#%41"));
+                "ledger-a", "ledger", new Address("127.0.0.1", PortBlock.onePort()), folder.resolve("odd? name#%41"));
         var config = ClusterConfig.of(
                 CLUSTER,
                 0,

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.Jvm;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -80,7 +79,7 @@ class ConsoleTest {
                 "--dir=" + dir,
                 "--key-file=" + local.keyFile("read watcher"),
                 "--port=" + (local.port() + 71));
-        return new ProcessBuilder(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), command))
+        return new ProcessBuilder(Run.commandLine(command))
                 .redirectErrorStream(true)
                 .start();
     }

@@ -6,9 +6,11 @@ import io.kestrel.lab.drill.Catalogue;
 import io.kestrel.lab.drill.Exercise;
 import io.kestrel.lab.drill.Settings;
 import io.kestrel.operations.Host;
+import io.kestrel.testkit.PortBlock;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -24,6 +26,9 @@ class DrillTest {
 
     @TempDir
     Path parent;
+
+    @AutoClose
+    private final PortBlock ports = PortBlock.reserve();
 
     @TestFactory
     Stream<DynamicTest> promisesHold() {
@@ -45,7 +50,7 @@ class DrillTest {
 
     private DynamicTest drill(String name, String target, String evidence) {
         Exercise exercise = Catalogue.named(name);
-        Settings settings = new Settings(3, 2_000, 0.05, false, 0, parent, SMALL, QUICK_START);
+        Settings settings = new Settings(3, 2_000, 0.05, false, ports.first(), parent, SMALL, QUICK_START);
         return DynamicTest.dynamicTest(name, () -> {
             assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
             assertThat(parent).isEmptyDirectory();

@@ -23,6 +23,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,27 +38,25 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whole clusters on three real brokers. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class KafkaClusterTest {
     private static final String RESULTS = "results-1";
 
     private LocalKafka kafka;
 
-    @BeforeAll
+    @BeforeEach
     void startBrokers(@TempDir Path folder) throws IOException {
         kafka = LocalKafka.on(folder, 3);
         kafka.startAll(false, "");
     }
 
-    @AfterAll
+    @AfterEach
     void stopBrokers() {
         kafka.close();
     }
@@ -426,7 +425,8 @@ class KafkaClusterTest {
 
     @Test
     void theRecordIsRightAfterAWokenLeaderAndAnOutageOfEveryBroker(@TempDir Path parent) throws IOException {
-        try (var scratch = new ScratchCluster(parent, layout(ScratchCluster.freePorts()))) {
+        try (var ports = PortBlock.reserve();
+                var scratch = new ScratchCluster(parent, layout(ports.first()))) {
             var workload = new Workload(Workload.Mix.BURST, 500, 20, 0, 4, 20, false, 1);
             Trial.Findings findings = new Trial(scratch, Generator.generate(workload), System.out::println)
                     .script(this::dealFaults)

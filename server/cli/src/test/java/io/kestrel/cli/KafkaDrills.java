@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(900)
 @SuppressWarnings("NullAway.Init")
+@Tag("manual")
 class KafkaDrills {
     private static final int RATE = Integer.getInteger("rate", 300_000);
     private static final String RESULTS = "results-1";

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.Jvm;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
@@ -54,7 +53,7 @@ class KilledRestoreTest {
     private void killARestoreThatRunsOrderManagement(Cluster cluster) throws IOException {
         NodeProcess last = cluster.process("oms-" + cluster.config().groups("oms") + "-a");
         List<String> words = List.of("restore", "--dir", dir.toString(), "--from", dir + "/backup");
-        Process restore = new ProcessBuilder(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), words))
+        Process restore = new ProcessBuilder(Run.commandLine(words))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.DISCARD)
                 .start();

@@ -25,11 +25,13 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Request;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,9 @@ class LoadTest {
 
     @TempDir
     Path parent;
+
+    @AutoClose
+    private final PortBlock ports = PortBlock.reserve();
 
     @Test
     void aKilledMatchingLeaderLosesNothingAndNothingIsLeftBehind() throws IOException {
@@ -128,12 +133,8 @@ class LoadTest {
         }
     }
 
-    private static Layout layout() {
-        return new Layout()
-                .port(ScratchCluster.freePorts())
-                .instruments(4)
-                .accounts(20)
-                .gateways(1);
+    private Layout layout() {
+        return new Layout().port(ports.first()).instruments(4).accounts(20).gateways(1);
     }
 
     private static Tape tape(int seconds) {

@@ -3,7 +3,6 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.OmsMachine;
-import io.kestrel.operations.Jvm;
 import io.kestrel.testkit.Checkout;
 import java.io.File;
 import java.io.IOException;
@@ -53,7 +52,7 @@ final class NextRelease {
     Run run(TestCluster local, String command) {
         List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
         words.addAll(List.of("--dir", local.dir().toString()));
-        List<String> line = Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), words);
+        List<String> line = Run.commandLine(words);
         line.set(line.indexOf("-cp") + 1, folder + File.pathSeparator + classPath);
         return Run.of(line);
     }

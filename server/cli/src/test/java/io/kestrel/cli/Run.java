@@ -7,13 +7,33 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** One finished run of the {@code kestrel} command, in a process of its own. */
 record Run(int exit, String out, String err) {
+    /** As the launcher has them, for commands that are over before compiling would pay. */
+    private static final List<String> QUICK_START = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:Tier3InvocationThreshold=1000",
+            "-XX:Tier3MinInvocationThreshold=500",
+            "-XX:Tier3CompileThreshold=10000",
+            "-XX:+UseSerialGC",
+            "-Dio.netty.jfr.enabled=false");
+
     static Run kestrel(List<String> arguments) {
-        return of(Jvm.kestrel(List.of("-XX:TieredStopAtLevel=1"), arguments));
+        return of(commandLine(arguments));
+    }
+
+    static List<String> commandLine(List<String> arguments) {
+        List<String> flags = new ArrayList<>(QUICK_START);
+        // ./kestrel test names the archive of its jar. Maven runs the tests before there is one.
+        String archive = System.getProperty("kestrel.test.archive");
+        if (archive != null) {
+            flags.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:disable"));
+        }
+        return Jvm.kestrel(flags, arguments);
     }
 
     static Run of(List<String> commandLine) {

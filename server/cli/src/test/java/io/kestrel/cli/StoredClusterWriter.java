@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Writes a fixture for {@link UpgradeTest}: a traded venue, a backup from half way, and what the release said of both.
  * It runs only when named; docs/architecture.md has the command.
  */
+@Tag("manual")
 class StoredClusterWriter {
     /** The smallest files, and a trim margin that keeps every result and trade. */
     private static final Tuning TINY = new Tuning(

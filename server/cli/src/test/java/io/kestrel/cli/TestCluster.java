@@ -6,10 +6,8 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,14 +19,11 @@ import java.util.function.Predicate;
 /** A folder and a block of ports for one cluster of real processes, which closing stops. */
 final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final int FIRST_PORT = Integer.parseInt(System.getenv().getOrDefault("KESTREL_TEST_PORT", "21600"));
-    private static final int BLOCK_PORTS = 80;
-    private static final int BLOCKS = 5;
 
     private final Path dir;
-    private final ServerSocket reservation = reserveBlock();
+    private final PortBlock ports = PortBlock.reserve();
 
-    TestCluster(Path dir) throws IOException {
+    TestCluster(Path dir) {
         this.dir = dir;
     }
 
@@ -38,7 +33,7 @@ final class TestCluster implements AutoCloseable {
 
     /** The first of the ports that are this cluster's to use. */
     int port() {
-        return reservation.getLocalPort() + 1;
+        return ports.first();
     }
 
     /** Runs {@code up} for a small cluster, with any further options. */
@@ -93,26 +88,13 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (reservation) {
+        try (ports) {
             if (Files.exists(Cluster.fileIn(dir))) {
                 try (Cluster cluster = open()) {
                     cluster.down();
                     for (NodeConfig node : cluster.config().nodes()) {
                         SharedScratchpad.delete(cluster.config().id(), node.name());
                     }
-                }
-            }
-        }
-    }
-
-    /** Holding a block's first port keeps tests that run side by side out of the block. */
-    private static ServerSocket reserveBlock() throws IOException {
-        for (int block = 0; ; block++) {
-            try {
-                return new ServerSocket(FIRST_PORT + block * BLOCK_PORTS, 1, InetAddress.getLoopbackAddress());
-            } catch (BindException taken) {
-                if (block == BLOCKS - 1) {
-                    throw new IOException("no free ports from " + FIRST_PORT + "; set KESTREL_TEST_PORT", taken);
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Streams;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,7 +77,9 @@ public final class Jvm {
             // A dozen optimising compilers would take these few cores for the first minute of trading.
             flags.add("-XX:TieredStopAtLevel=1");
         }
-        Path archive = Path.of(System.getProperty("java.class.path").replaceFirst("(\\.jar)?$", ".node.jsa"));
+        // An archive still serves when more follows its jar on the class path.
+        String jar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
+        Path archive = Path.of(jar.replaceFirst("(\\.jar)?$", ".node.jsa"));
         if (Files.isReadable(archive)) {
             flags.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off"));
         }

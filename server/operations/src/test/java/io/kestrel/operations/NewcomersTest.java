@@ -28,9 +28,8 @@ import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.Writer;
 import io.kestrel.stream.Outbox;
 import io.kestrel.testkit.KnownBug;
+import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -146,10 +145,7 @@ class NewcomersTest {
             machine = new OmsMachine(number, stream -> new Sink());
             machine.startRules(OmsMachine.RULES_VERSION, 1);
             apply(new OmsChange.ListInstruments(List.of(new Instrument(1, "I1", "1", "1", 1))));
-            Address address;
-            try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                address = new Address("127.0.0.1", socket.getLocalPort());
-            }
+            Address address = new Address("127.0.0.1", PortBlock.onePort());
             members = List.of(new Member("oms-" + number + "-a", address));
             loop.call(() -> {
                 loop.network().listen(address, Link.MAX_FRAME_BYTES, this);
