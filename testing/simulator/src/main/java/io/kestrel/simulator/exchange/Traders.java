@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One production session for each account, in one process. After a restart they resume, and resend to be sure. */
@@ -36,6 +37,7 @@ public final class Traders {
     private final List<Address> gateways;
     private final List<Trader> traders = new ArrayList<>();
     private final Host host;
+    private Consumer<Report> watcher = report -> {};
     private long pressureRefusals;
 
     Traders(World world, ClusterConfig config) {
@@ -69,6 +71,11 @@ public final class Traders {
     /** Requests that were refused because a stream was near its disk budget. */
     public long pressureRefusals() {
         return pressureRefusals;
+    }
+
+    /** Shows each report as its trader gets it. It is valid only during the call. */
+    void watch(Consumer<Report> newWatcher) {
+        watcher = newWatcher;
     }
 
     List<AccountRecord> records() {
@@ -133,6 +140,7 @@ public final class Traders {
         @Override
         public void onReport(Report report) {
             record.onReport(report);
+            watcher.accept(report);
         }
 
         @Override

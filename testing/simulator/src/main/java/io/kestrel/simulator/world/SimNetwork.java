@@ -1,8 +1,10 @@
 package io.kestrel.simulator.world;
 
 import io.kestrel.platform.Address;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What lies between the hosts. As with TCP, a cut delays a link's frames; only a link's end loses any. */
@@ -14,6 +16,7 @@ public final class SimNetwork {
     private final World world;
     private final Set<Route> cuts = new HashSet<>();
     private final Set<Host> blockedPorts = new HashSet<>();
+    private final Map<Route, Long> lastingDelaysNs = new HashMap<>();
     private long longestDelayNs = 300 * World.MICROS;
     private double hiccupChance;
     private double lingerChance;
@@ -27,6 +30,15 @@ public final class SimNetwork {
     public void setDelays(long longestNs, double hiccupChance) {
         this.longestDelayNs = longestNs;
         this.hiccupChance = hiccupChance;
+    }
+
+    /** From now on, whatever one host sends to another takes this much longer. The other direction does not. */
+    public void delay(Host from, Host to, long delayNs) {
+        lastingDelaysNs.put(new Route(from, to), delayNs);
+    }
+
+    public long lastingDelayNs(Host from, Host to) {
+        return lastingDelaysNs.isEmpty() ? 0 : lastingDelaysNs.getOrDefault(new Route(from, to), 0L);
     }
 
     /** Sets how often what a link still holds when it is closed arrives up to seconds later, as TCP's retransmissions do. */

@@ -27,7 +27,8 @@ final class Wire {
         this.server = server;
     }
 
-    void carry(long delayNs, int bytes, Runnable arrival) {
+    void carry(long drawnNs, int bytes, Runnable arrival) {
+        long delayNs = drawnNs + world.network().lastingDelayNs(from, to);
         undeliveredBytes += bytes;
         if (!severed) {
             packets.add(new Packet(world.nowNs() + delayNs, bytes, arrival));
