@@ -45,6 +45,11 @@ public final class Result {
     /** The Unix time of the log entry that caused it. Zero in results from 0.1.0. */
     public long timeMs;
 
+    /** The last sequence that one of its addressees had been given when it arose. */
+    public long sequenceFor(int omsGroup) {
+        return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : 0));
+    }
+
     public void write(Writer out) {
         Kind written = kind == Kind.AMENDED ? Kind.REDUCED : kind;
         to.write(written.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);

@@ -18,10 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
     private static final long RETRY_NS = 2_000_000;
     private static final long FAILED_RETRY_NS = 1_000_000_000;
-    private static final long UNWANTED_RETRY_NS = 5_000_000_000L;
     private static final long COMMIT_NS = 200_000_000;
 
-    private record Unsent(Excerpt excerpt, int windowBytes) {}
+    private record Unsent(Excerpt excerpt, int windowBytes, long neededSequence) {}
 
     private final Platform platform;
     private final String stream;
@@ -32,6 +31,7 @@ public final class Intake {
     private final Host host;
     private final Proposer proposer;
     private final RefillPace pace;
+    private final ReceiptGate gate;
     private boolean leading;
     private @Nullable Reading reading;
     private long retryNs;
@@ -50,6 +50,7 @@ public final class Intake {
         this.proposer = proposer;
         this.receipts = Streams.receipts(Streams.source(stream), omsGroup);
         this.pace = new RefillPace(platform.nanoTime());
+        this.gate = new ReceiptGate(host, Streams.source(stream), omsGroup);
     }
 
     public void lead(boolean nowLeading) {
@@ -73,9 +74,6 @@ public final class Intake {
     }
 
     public void poll(long nowNs) {
-        if (reading != null && reading.isWorthRepeating(nowNs)) {
-            restart(0);
-        }
         if (leading && reading == null && platform.nanoTime() - retryNs >= 0) {
             reading = new Reading(host.inlet(stream).tail());
             source.readAfter(reading.kept, reading);
@@ -89,10 +87,13 @@ public final class Intake {
         source.poll(nowNs);
     }
 
-    /**
-     * Proposes what has been read, as far as the pace allows. A receipt and its relayed results are often read together,
-     * in either order, and the receipt must be first in the log.
-     */
+    public void onReceiptsProposed(String name, long lastSequence) {
+        if (name.equals(receipts)) {
+            gate.onProposed(lastSequence);
+        }
+    }
+
+    /** Proposes what has been read, as far as the receipts and the pace allow. */
     public void flush() {
         if (reading != null) {
             reading.proposeUnsent();
@@ -112,6 +113,7 @@ public final class Intake {
             source.release();
         }
         reading = null;
+        gate.forget();
         retryNs = platform.nanoTime() + waitNs;
     }
 
@@ -122,10 +124,6 @@ public final class Intake {
         private boolean refused;
         private boolean incomplete;
 
-        /** Where the receipts ended when results were refused for lack of theirs. */
-        private long refusedAtReceiptId = -1;
-
-        private long refusedNs;
         /** An empty excerpt counts too. */
         private int unappliedBytes;
 
@@ -181,16 +179,10 @@ public final class Intake {
             heldId = lastId;
         }
 
-        /** Until then the reading stays open, since trades wait for the bus's word that comes with it. */
-        boolean isWorthRepeating(long nowNs) {
-            return refusedAtReceiptId >= 0
-                    && unappliedBytes == 0
-                    && (host.inlet(receipts).tail().id() != refusedAtReceiptId
-                            || nowNs - refusedNs > UNWANTED_RETRY_NS);
-        }
-
         void proposeUnsent() {
-            while (!unsent.isEmpty() && pace.hasRoom(unappliedBytes, platform.nanoTime())) {
+            while (!unsent.isEmpty()
+                    && gate.lets(unsent.getFirst().neededSequence)
+                    && pace.hasRoom(unappliedBytes, platform.nanoTime())) {
                 Unsent next = unsent.removeFirst();
                 pace.onPassed(next.excerpt, platform.nanoTime());
                 propose(next.excerpt, next.windowBytes);
@@ -201,7 +193,9 @@ public final class Intake {
             kept = read.last();
             DirectBuffer copy = Writer.copyOf(read.messages());
             unsent.addLast(new Unsent(
-                    new Excerpt(after, read.last(), read.lastPickedId(), read.checksum(), copy), windowBytes));
+                    new Excerpt(after, read.last(), read.lastPickedId(), read.checksum(), copy),
+                    windowBytes,
+                    gate.neededBy(read)));
         }
 
         private void propose(Excerpt excerpt, int bytes) {
@@ -221,10 +215,6 @@ public final class Intake {
                 proposer.time(stream, lastId);
             }
             unappliedBytes -= excerptBytes;
-            if (!refused && applied.refusal() == NodeMessage.Refusal.NOT_WANTED) {
-                refusedAtReceiptId = host.inlet(receipts).tail().id();
-                refusedNs = platform.nanoTime();
-            }
             refused |= applied.refusal() != null;
             incomplete |= applied.refusal() == NodeMessage.Refusal.INCOMPLETE;
             if (this.equals(reading) && !refused) {
@@ -233,7 +223,7 @@ public final class Intake {
             } else if (this.equals(reading) && unappliedBytes == 0 && incomplete) {
                 lackingAfterId = host.inlet(stream).tail().id();
                 onFailure("a result for this group is missing after ID " + lackingAfterId);
-            } else if (this.equals(reading) && unappliedBytes == 0 && refusedAtReceiptId < 0) {
+            } else if (this.equals(reading) && unappliedBytes == 0) {
                 restart(RETRY_NS);
             }
         }

@@ -58,6 +58,11 @@ public interface Machine {
         return NodeMessage.Refusal.NOT_WANTED;
     }
 
+    /** The last sequence of a matching group's receipts that it has applied. It refuses results that need a later one. */
+    default long receiptedThrough(int matchingGroup) {
+        return 0;
+    }
+
     /** Whether nothing that a stream on the bus holds so far can concern this group. */
     default boolean mayPassOver(String stream) {
         return false;

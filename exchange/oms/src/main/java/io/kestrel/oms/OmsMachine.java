@@ -191,6 +191,11 @@ public final class OmsMachine implements Machine {
     }
 
     @Override
+    public long receiptedThrough(int matchingGroup) {
+        return receipts.through(matchingGroup);
+    }
+
+    @Override
     public boolean mayPassOver(String stream) {
         return stream.startsWith(RESULTS) && isInput(stream) && !receipts.hasSentTo(Streams.source(stream));
     }

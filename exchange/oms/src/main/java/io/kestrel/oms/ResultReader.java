@@ -82,8 +82,7 @@ final class ResultReader {
 
     private long ownSequence(Reader message) {
         try {
-            result.read(message);
-            return Math.max(0, result.sequence - (result.to.makerGroup == omsGroup ? result.to.makerLag : 0));
+            return result.read(message).sequenceFor(omsGroup);
         } catch (MalformedException e) {
             return 0;
         }

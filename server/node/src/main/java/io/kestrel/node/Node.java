@@ -105,6 +105,7 @@ public final class Node {
                 replica,
                 host,
                 proposer,
+                routes,
                 relays,
                 guests,
                 pressures,

@@ -41,6 +41,7 @@ final class Requests {
     private final ReplicaView replica;
     private final Host host;
     private final Proposer proposer;
+    private final Routes routes;
     private final Relays relays;
     private final Guests guests;
     private final Pressures pressures;
@@ -58,6 +59,7 @@ final class Requests {
             ReplicaView replica,
             Host host,
             Proposer proposer,
+            Routes routes,
             Relays relays,
             Guests guests,
             Pressures pressures,
@@ -69,6 +71,7 @@ final class Requests {
         this.replica = replica;
         this.host = host;
         this.proposer = proposer;
+        this.routes = routes;
         this.relays = relays;
         this.guests = guests;
         this.pressures = pressures;
@@ -127,10 +130,10 @@ final class Requests {
             int bytes = block.messages().capacity();
             Optional<Relay> relay = relayOf(session, stream);
 
+            boolean receipts = stream.startsWith("receipts-") && session.scope() == Scope.NODE;
             // Receipts are timed by the last sequence that they confirm.
-            long timedId = stream.startsWith("receipts-") && session.scope() == Scope.NODE
-                    ? Receipt.lastSequenceIn(block)
-                    : block.last().id();
+            long timedId =
+                    receipts ? Receipt.lastSequenceIn(block) : block.last().id();
             propose(session, new LogCommand.Append(stream, append.epoch(), block), bytes, applied -> {
                 relay.ifPresent(early -> early.onApplied(host.inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null) {
@@ -143,6 +146,9 @@ final class Requests {
                 }
             });
             relay.ifPresent(early -> early.onProposed(host.inlet(stream), append.epoch(), block));
+            if (receipts) {
+                routes.onReceiptsProposed(stream, timedId);
+            }
         }
     }
 

@@ -143,6 +143,12 @@ final class Routes {
         intakes.forEach(intake -> intake.lead(epoch != null));
     }
 
+    void onReceiptsProposed(String stream, long lastSequence) {
+        for (int i = 0; i < intakes.size(); i++) {
+            intakes.get(i).onReceiptsProposed(stream, lastSequence);
+        }
+    }
+
     /** See {@link Intake#flush}. */
     void flushIntakes() {
         for (int i = 0; i < intakes.size(); i++) {
