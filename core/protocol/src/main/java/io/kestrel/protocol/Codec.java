@@ -56,23 +56,28 @@ public final class Codec<T> {
     public T read(Reader in) {
         int start = in.position();
         Object value = shape.decoder().read(new Reader[] {in}, 1);
-        return type.cast(shape.newest() > 1 && in.remaining() > 0 ? readLater(in, start) : value);
+        return type.cast(shape.newest() > 1 && in.remaining() > 0 ? readLater(in, start, value) : value);
     }
 
-    private Object readLater(Reader in, int start) {
+    /**
+     * Only reading a section finds its end, and a record is made with all its fields at once. So the value is read again
+     * for each later version in which its own kind has fields.
+     */
+    private Object readLater(Reader in, int start, Object first) {
         int[] starts = {start};
-        Object value;
-        // Only reading a section finds its end, and a record is made with all its fields at once.
-        do {
-            Reader[] sections = new Reader[starts.length + 1];
-            for (int at = 0; at < starts.length; at++) {
+        Object value = first;
+        int later = Shapes.of(first.getClass()).versions() & ~Shape.FIRST_VERSION;
+        for (; later != 0 && in.remaining() > 0; later &= later - 1) {
+            int known = starts.length;
+            Reader[] sections = new Reader[Integer.numberOfTrailingZeros(later)];
+            for (int at = 0; at < known; at++) {
                 sections[at] = new Reader().wrap(in.buffer(), starts[at], in.position() - starts[at]);
             }
-            sections[starts.length] = in;
+            Arrays.fill(sections, known, sections.length, in);
             starts = Arrays.copyOf(starts, sections.length);
-            starts[starts.length - 1] = in.position();
+            Arrays.fill(starts, known, starts.length, in.position());
             value = shape.decoder().read(sections, 1);
-        } while (starts.length < shape.newest() && in.remaining() > 0);
+        }
         return value;
     }
 

@@ -73,7 +73,7 @@ final class Shapes {
                     }
                 },
                 (sections, version) -> version > sections.length ? absent : read.apply(sections[version - 1]),
-                1);
+                Shape.FIRST_VERSION);
     }
 
     private static int readInt(Reader in) {
@@ -124,7 +124,7 @@ final class Shapes {
                     Arrays.setAll(items, i -> element.decoder().read(sections, version));
                     return List.of(items);
                 },
-                element.newest());
+                element.versions());
     }
 
     private static int readSize(Reader in) {
@@ -150,7 +150,7 @@ final class Shapes {
                     out.varint(member.getLong(owner));
                 } else if (version == section && member.getType() == int.class) {
                     out.varint(Integer.toUnsignedLong(member.getInt(owner)));
-                } else {
+                } else if (version == section || !member.getType().isPrimitive()) {
                     shape.encoder().write(member.get(owner), version, section, out);
                 }
             } catch (IllegalAccessException e) {
@@ -160,6 +160,11 @@ final class Shapes {
 
         int newest() {
             return Math.max(since, shape.newest());
+        }
+
+        /** Nothing within a field is older than the field. */
+        int versions() {
+            return ((shape.versions() >> since) | 1) << since;
         }
     }
 
@@ -185,7 +190,7 @@ final class Shapes {
                     }
                     return reflect(() -> constructor.newInstance(values));
                 },
-                Arrays.stream(fields).mapToInt(Field::newest).max().orElse(1));
+                Arrays.stream(fields).mapToInt(Field::versions).reduce(Shape.FIRST_VERSION, (a, b) -> a | b));
     }
 
     private static Shape familyOf(Class<?> family) {
@@ -219,9 +224,7 @@ final class Shapes {
                     return byTag[tag].shape.decoder().read(sections, version);
                 },
                 byClass.values().stream()
-                        .mapToInt(member -> member.shape.newest())
-                        .max()
-                        .orElse(1));
+                        .mapToInt(member -> member.shape.versions()).reduce(Shape.FIRST_VERSION, (a, b) -> a | b));
     }
 
     private static Stream<Class<?>> recordsOf(Class<?> type) {

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -7,7 +8,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Compares the members' digests at each check entry. A node whose state a majority contradicts must stop. */
+/**
+ * Compares the members' digests. A difference in any exchange with a peer starts a dispute, which the next check entry
+ * settles. A node whose state a majority contradicts there must stop.
+ */
 final class Agreement {
     private static final int CHECKS_KEPT = 256;
 
@@ -19,10 +23,13 @@ final class Agreement {
         static final Confirmed NONE = new Confirmed(0, 0);
     }
 
+    final Trail trail = new Trail();
+
     private final String name;
     private final Membership membership;
     private final NavigableMap<Long, Long> own = new TreeMap<>();
     private final NavigableMap<Long, Map<String, Long>> others = new TreeMap<>();
+    private final List<Comparison> comparisons = new ArrayList<>();
     private Confirmed confirmed = Confirmed.NONE;
     private long disputedIndex;
     private long contradictedIndex;
@@ -40,6 +47,11 @@ final class Agreement {
     /** Whether some digest has differed since then, so that it is not yet known who is right. */
     boolean isDisputed() {
         return disputedIndex > confirmed.index;
+    }
+
+    /** Whether a digest has differed beyond a check, which therefore cannot settle it. */
+    boolean isDisputedAfter(long checkIndex) {
+        return disputedIndex > checkIndex;
     }
 
     /** A check at which a majority agreed on another digest, or 0. */
@@ -63,6 +75,19 @@ final class Agreement {
         forgetOldest(others);
     }
 
+    /** A peer's quick digest after a command that both know to be committed. An index of 0 says nothing. */
+    void onExchange(String peer, long index, long digest) {
+        if (index > 0 && isMember(peer)) {
+            comparisonWith(peer).hear(index, digest);
+            compareExchanges();
+        }
+    }
+
+    void onDelivered(long commandIndex) {
+        trail.onDelivered(commandIndex);
+        compareExchanges();
+    }
+
     /** A difference stops nobody, since an earlier release may have logged it. The living settle the dispute. */
     void onLogged(Confirmed logged) {
         Long digest = own.get(logged.index);
@@ -74,12 +99,31 @@ final class Agreement {
     }
 
     /** Nothing that was known of the old state holds for a snapshot's, unless that is the very state that was confirmed. */
-    void onStateReplaced(Confirmed atSnapshot, long digest) {
+    void onStateReplaced(long index, Confirmed atSnapshot, long digest) {
+        trail.restartAfter(index);
+        comparisons.clear();
         own.clear();
         confirmed = atSnapshot.digest == digest ? atSnapshot : Confirmed.NONE;
         disputedIndex = 0;
         if (confirmed.index > 0) {
             own.put(confirmed.index, digest);
+        }
+    }
+
+    private Comparison comparisonWith(String peer) {
+        for (int i = 0; i < comparisons.size(); i++) {
+            if (comparisons.get(i).peer.equals(peer)) {
+                return comparisons.get(i);
+            }
+        }
+        Comparison first = new Comparison(peer, trail);
+        comparisons.add(first);
+        return first;
+    }
+
+    private void compareExchanges() {
+        for (int i = 0; i < comparisons.size(); i++) {
+            disputedIndex = Math.max(disputedIndex, comparisons.get(i).findNewDifference());
         }
     }
 

@@ -52,7 +52,7 @@ final class Applier {
         this.log = history.log;
         this.agreement = agreement;
         this.peers = peers;
-        this.stretch = new Stretch(platform, machine);
+        this.stretch = new Stretch(platform, machine, agreement.trail);
     }
 
     void startFrom(Snapshot snapshot) {
@@ -123,7 +123,7 @@ final class Applier {
         timeMs = snapshot.timeMs();
         paused = false;
         history.commit(snapshot.index());
-        agreement.onStateReplaced(snapshot.confirmed(), machine.digest());
+        agreement.onStateReplaced(snapshot.index(), snapshot.confirmed(), machine.digest());
     }
 
     /** Whether the machine holds just what has been delivered, and the loop can read it without waiting. */
@@ -199,6 +199,9 @@ final class Applier {
         timeMs = stretch.lastTimeMs;
         paused = machine.isPaused();
         afterCommands = true;
+        if (stretch.finishedIndex > 0) {
+            agreement.onDelivered(stretch.finishedIndex);
+        }
         cost.record(stretch.spentNs, stretch.bytes);
         machine.deliver();
     }

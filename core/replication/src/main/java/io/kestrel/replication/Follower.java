@@ -11,6 +11,7 @@ final class Follower implements Role {
     private final Settings settings;
     private final History history;
     private final Peers peers;
+    private final Agreement agreement;
     private final Installer installer;
     private final Candidacy candidacy;
     private final Roles roles;
@@ -41,6 +42,7 @@ final class Follower implements Role {
             Settings settings,
             History history,
             Peers peers,
+            Agreement agreement,
             Installer installer,
             Candidacy candidacy,
             Roles roles,
@@ -49,6 +51,7 @@ final class Follower implements Role {
         this.settings = settings;
         this.history = history;
         this.peers = peers;
+        this.agreement = agreement;
         this.installer = installer;
         this.candidacy = candidacy;
         this.roles = roles;
@@ -94,6 +97,7 @@ final class Follower implements Role {
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
         if (link != null && (ackDue || syncedIndex > ackedIndex)) {
             ackedIndex = syncedIndex;
+            Trail trail = agreement.trail;
             peers.reply(
                     link,
                     new PeerMessage.Ack(
@@ -102,7 +106,7 @@ final class Follower implements Role {
                             syncedIndex,
                             installer.restoredIndex(),
                             history.standing(),
-                            ackDue ? nowNs : 0));
+                            ackDue ? nowNs : 0, isShared(trail.lastIndex()) ? trail.lastIndex() : 0, trail.lastDigest()));
             if (ackDue) {
                 reply(candidacy.fitness());
             }
@@ -155,8 +159,9 @@ final class Follower implements Role {
         }
     }
 
-    void onCommit(long index) {
-        history.commit(Math.min(index, verifiedIndex));
+    void onCommit(PeerMessage.Commit commit) {
+        history.commit(Math.min(commit.index(), verifiedIndex));
+        compare(commit.digestIndex(), commit.digest());
     }
 
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {
@@ -191,6 +196,7 @@ final class Follower implements Role {
         verifiedIndex = Math.max(verifiedIndex, take(append));
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);
         history.commit(commitIndex);
+        compare(append.digestIndex(), append.digest());
         if (append.admit() == history.incarnation
                 && !admitting
                 && !store.isAdmitted()
@@ -205,9 +211,19 @@ final class Follower implements Role {
         }
     }
 
-    /** A leader of an earlier release proves no time, so its heartbeat is taken to be fresh. */
+    private void compare(long digestIndex, long digest) {
+        if (isShared(digestIndex)) {
+            agreement.onExchange(leader, digestIndex, digest);
+        }
+    }
+
+    /** Whether this node's state at an index must equal its leader's. After a forced admission it need not. */
+    private boolean isShared(long index) {
+        return index <= Math.min(verifiedIndex, history.commitIndex()) && !installer.isReplacing();
+    }
+
     private void onHeartbeat(PeerMessage.Append heartbeat) {
-        long asOfNs = heartbeat.asOfNs() == 0 ? heardNs : heartbeat.asOfNs();
+        long asOfNs = heartbeat.asOfNs();
         if (asOfNs != PeerMessage.Append.UNPROVED && asOfNs - heardNs <= 0) {
             horizon = new Lag.Horizon(heartbeat.commitIndex(), asOfNs);
         }

@@ -102,7 +102,7 @@ public final class Inbox {
             }
         } else if (message instanceof PeerMessage.Commit commit) {
             if (commit.term() == history.term() && roles.current() instanceof Follower follower) {
-                follower.onCommit(commit.index());
+                follower.onCommit(commit);
             }
         } else if (message instanceof PeerMessage.Ack ack) {
             if (roles.observe(ack.term()) && roles.current() instanceof Leader leader) {

@@ -192,7 +192,7 @@ final class Installer {
             partial = null;
             // The leader counts on no follower that is fetching, and need not wait for its next heartbeat to know
             // better.
-            peers.reply(link, new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0));
+            peers.reply(link, new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0, 0, 0));
             platform.log("installed a snapshot at " + snapshot.index());
         });
     }

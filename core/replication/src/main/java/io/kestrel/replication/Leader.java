@@ -166,7 +166,7 @@ final class Leader implements Role {
         }
         boolean checkDue =
                 nowNs - nextCheckNs >= 0 && agreement.confirmed().index() < Math.max(commandIndex, firstIndex);
-        if ((checkDue || loggedCommitIndex < history.membership.joinedAt())
+        if ((checkDue || agreement.isDisputedAfter(checkIndex) || loggedCommitIndex < history.membership.joinedAt())
                 && checkIndex <= history.commitIndex()
                 && !succession.isYielding()) {
             appendCheck();
@@ -256,6 +256,9 @@ final class Leader implements Role {
         }
         // That follower needs this node's output before it can acknowledge anything, so waiting for it would deadlock.
         history.commit(Math.min(ack.restoredIndex(), log.lastIndex()));
+        if (ack.digestIndex() <= history.commitIndex()) {
+            agreement.onExchange(from, ack.digestIndex(), ack.digest());
+        }
     }
 
     void onNews(String from, PeerMessage news) {
@@ -310,7 +313,7 @@ final class Leader implements Role {
         long nowNs = platform.nanoTime();
         Progress progress = invitation != null && invitation.joiner.equals(joiner)
                 ? invitation.progress
-                : new Progress(settings, history, peers, joiner.name(), log.lastIndex(), nowNs);
+                : new Progress(settings, history, peers, agreement.trail, joiner.name(), log.lastIndex(), nowNs);
         invitation = new Invitation(joiner, progress, nowNs + INVITATION_NS);
         peers.alsoDial(joiner);
         peers.follow(false);
@@ -432,7 +435,7 @@ final class Leader implements Role {
         for (Member member : members) {
             if (!member.name().equals(settings.name()) && find(member.name()) == null) {
                 // Only the election vouches for a member that has not yet answered, so adding one buys no time.
-                followers.add(new Progress(settings, history, peers, member.name(), log.lastIndex(), startNs));
+                followers.add(new Progress(settings, history, peers, agreement.trail, member.name(), log.lastIndex(), startNs));
             }
         }
 

@@ -69,6 +69,7 @@ public sealed interface PeerMessage {
      * @param attempt repeated in a refusal, so that the leader rewinds once for a whole pipeline
      * @param admit the incarnation that is admitted once it holds {@code admitIndex}, or 0
      * @param asOfNs in a heartbeat: a time by the follower's clock at which nothing beyond {@code commitIndex} was committed
+     * @param digestIndex the command after which the sender had the {@linkplain Trail quick digest}, or 0
      */
     @Tag(4)
     record Append(
@@ -82,7 +83,7 @@ public sealed interface PeerMessage {
             long admitIndex,
             int salt,
             DirectBuffer entries,
-            @Since(4) long asOfNs)
+            @Since(4) long asOfNs, @Since(5) long digestIndex, @Since(5) long digest)
             implements PeerMessage {
         static final long UNPROVED = Long.MIN_VALUE;
     }
@@ -93,6 +94,7 @@ public sealed interface PeerMessage {
      * @param syncedIndex how much of this leader's log the follower has on disk
      * @param restoredIndex an index that the follower knows to be committed from a snapshot, or 0
      * @param sentNs by the follower's clock, in the answer to a heartbeat; or 0
+     * @param digestIndex as in {@link Append}
      */
     @Tag(5)
     record Ack(
@@ -101,7 +103,7 @@ public sealed interface PeerMessage {
             long syncedIndex,
             long restoredIndex,
             Standing follower,
-            @Since(4) long sentNs) implements PeerMessage {}
+            @Since(4) long sentNs, @Since(5) long digestIndex, @Since(5) long digest) implements PeerMessage {}
 
     /** The follower's log can match the leader's no later than this entry. */
     @Tag(6)
@@ -133,7 +135,7 @@ public sealed interface PeerMessage {
 
     /** The leader's commit index, between heartbeats. It gets no answer. */
     @Tag(14)
-    record Commit(long term, long index) implements PeerMessage {}
+    record Commit(long term, long index, @Since(5) long digestIndex, @Since(5) long digest) implements PeerMessage {}
 
     /** The sender is copying its state. */
     @Tag(15)

@@ -41,6 +41,7 @@ final class Progress {
     private final Settings settings;
     private final History history;
     private final Peers peers;
+    private final Trail trail;
     private final Log log;
     private long sentIndex;
     private long attempt;
@@ -54,10 +55,11 @@ final class Progress {
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
 
-    Progress(Settings settings, History history, Peers peers, String name, long sentIndex, long heardNs) {
+    Progress(Settings settings, History history, Peers peers, Trail trail, String name, long sentIndex, long heardNs) {
         this.settings = settings;
         this.history = history;
         this.peers = peers;
+        this.trail = trail;
         this.log = history.log;
         this.name = name;
         this.sentIndex = sentIndex;
@@ -143,7 +145,7 @@ final class Progress {
     void sendCommit(long nowNs) {
         if (toldCommitIndex < sentIndex && !isResting(nowNs)) {
             toldCommitIndex = history.commitIndex();
-            peers.tell(name, new PeerMessage.Commit(history.term(), toldCommitIndex));
+            peers.tell(name, new PeerMessage.Commit(history.term(), toldCommitIndex, trail.lastIndex(), trail.lastDigest()));
         }
     }
 
@@ -198,6 +200,6 @@ final class Progress {
                         admitIndex,
                         salt,
                         entries,
-                        asOfNs));
+                        asOfNs, trail.lastIndex(), trail.lastDigest()));
     }
 }

@@ -99,7 +99,7 @@ final class Roles {
     }
 
     void follow(long waitNs) {
-        role = new Follower(platform, settings, history, peers, installer, candidacy, this, waitNs);
+        role = new Follower(platform, settings, history, peers, agreement, installer, candidacy, this, waitNs);
     }
 
     Candidate campaign() {

@@ -44,6 +44,14 @@ public interface StateMachine {
     /** Equal on all replicas that have applied the same commands. */
     long digest();
 
+    /**
+     * As much of {@link #digest} as can be had after every command, on the thread that applied it and with no allocation.
+     * It may differ only where that does, also between releases.
+     */
+    default long quickDigest() {
+        return 0;
+    }
+
     Image image();
 
     /** Runs {@code done} once all output so far is on this node's disk, so that the log behind it may go. */

@@ -15,14 +15,19 @@ final class Stretch implements Worker.Job {
     long spentNs;
     int bytes;
 
+    /** The last command that this stretch brought to its end, or 0. */
+    long finishedIndex;
+
     private final Platform platform;
     private final StateMachine machine;
+    private final Trail trail;
     private final Entry entry = new Entry();
     private DirectBuffer entries = new UnsafeBuffer();
 
-    Stretch(Platform platform, StateMachine machine) {
+    Stretch(Platform platform, StateMachine machine, Trail trail) {
         this.platform = platform;
         this.machine = machine;
+        this.trail = trail;
     }
 
     /** The entries are the log's own memory, which is safe: committed ones are never cut, nor freed until applied. */
@@ -37,6 +42,7 @@ final class Stretch implements Worker.Job {
     public void run() {
         long startNs = platform.nanoTime();
         bytes = 0;
+        finishedIndex = 0;
         do {
             if (machine.isPaused()) {
                 machine.resume();
@@ -45,6 +51,10 @@ final class Stretch implements Worker.Job {
                 bytes += entry.size();
                 lastTimeMs = entry.timeMs();
                 machine.apply(++lastIndex, lastTimeMs, entry.payload());
+            }
+            if (!machine.isPaused()) {
+                finishedIndex = lastIndex;
+                trail.record(lastIndex, machine.quickDigest());
             }
             spentNs = platform.nanoTime() - startNs;
         } while (!machine.isPaused()

@@ -101,7 +101,8 @@ public final class Memory {
     /** A checksum of the writes so far, so their number and values must depend on the log alone. It survives a restore. */
     public long digest() {
         long digest = 0;
-        for (Region array : layouts.arrays()) {
+        for (int i = 0; i < layouts.arrays().size(); i++) {
+            Region array = layouts.arrays().get(i);
             digest = HashIndex.mix(digest + layouts.digestOf(array) + array.header);
         }
         return digest;

@@ -145,6 +145,11 @@ public final class Host implements StateMachine {
     }
 
     @Override
+    public long quickDigest() {
+        return 31 * state.machine.digest() /*Q*/ + state.outputs.digest();
+    }
+
+    @Override
     public Image image() {
         buffers.mark();
         Image head = Image.of(positions().sealed());

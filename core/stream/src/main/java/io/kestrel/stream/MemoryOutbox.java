@@ -13,9 +13,10 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
     private long lastId;
 
     /** The checksum is brought up to date only when asked for, over all the bytes since. */
-    private Position summed = Position.START;
+    private int checksum;
 
     private int summedBytes;
+    private Position last = Position.START;
 
     @Override
     public final Writer begin() {
@@ -35,7 +36,8 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
         }
         messages.bytes(block.messages());
         lastId = block.last().id();
-        summed = block.last();
+        last = block.last();
+        checksum = last.checksum();
         summedBytes = messages.length();
     }
 
@@ -46,12 +48,10 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
 
     @Override
     public final Position last() {
-        if (summed.id() < lastId) {
-            int bytes = messages.length() - summedBytes;
-            summed = new Position(lastId, Checksum.extend(summed.checksum(), messages.view(), summedBytes, bytes));
-            summedBytes = messages.length();
+        if (last.id() < lastId) {
+            last = new Position(lastId, checksum());
         }
-        return summed;
+        return last;
     }
 
     @Override
@@ -68,6 +68,14 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
         startAfter(last());
     }
 
+    final int checksum() {
+        if (summedBytes < messages.length()) {
+            checksum = Checksum.extend(checksum, messages.view(), summedBytes, messages.length() - summedBytes);
+            summedBytes = messages.length();
+        }
+        return checksum;
+    }
+
     final Block block() {
         return new Block(after, last(), written());
     }
@@ -75,7 +83,8 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
     final void startAfter(Position position) {
         messages.clear();
         after = position;
-        summed = position;
+        last = position;
+        checksum = position.checksum();
         summedBytes = 0;
         lastId = position.id();
     }

@@ -18,6 +18,7 @@ final class PendingOutput extends MemoryOutbox {
 
     private Position trimmed = Position.START;
     private boolean listed;
+    private long digest;
 
     /** It puts itself in {@code changed} whenever it has something new to deliver, such as that it exists. */
     PendingOutput(String name, boolean lean, List<PendingOutput> changed) {
@@ -63,6 +64,13 @@ final class PendingOutput extends MemoryOutbox {
     void startAt(Position newTrimmed, Position newLast) {
         startAfter(newLast);
         trim(newTrimmed);
+    }
+
+    /** Brings a digest of where the stream ends up to date, and returns what that added to it. An empty stream's is 0. */
+    long advanceDigest() {
+        long before = digest;
+        digest = (lastId() * 0x9E3779B97F4A7C15L + checksum()) * (2L * name.hashCode() + 1);
+        return digest - before;
     }
 
     void deliverTo(MessageBuffer buffer) {

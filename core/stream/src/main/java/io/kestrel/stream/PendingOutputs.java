@@ -9,6 +9,7 @@ import java.util.TreeMap;
 final class PendingOutputs implements Outboxes {
     private final NavigableMap<String, PendingOutput> byName = new TreeMap<>();
     private final List<PendingOutput> changed = new ArrayList<>();
+    private long digest;
 
     @Override
     public PendingOutput named(String stream) {
@@ -37,6 +38,14 @@ final class PendingOutputs implements Outboxes {
         return ends;
     }
 
+    /** A digest of where every stream ends. Only those that have changed since the last delivery cost anything. */
+    long digest() {
+        for (int i = 0; i < changed.size(); i++) {
+            digest += changed.get(i).advanceDigest();
+        }
+        return digest;
+    }
+
     /** Has the buffers start from the same snapshot as these outboxes. */
     void restore(Buffers buffers, Positions positions) {
         positions.outputs().forEach(output -> named(output.stream()).startAt(output.trimmed(), output.last()));
@@ -46,6 +55,7 @@ final class PendingOutputs implements Outboxes {
 
     void deliverTo(Buffers buffers) {
         for (PendingOutput output : changed) {
+            digest += output.advanceDigest();
             output.deliverTo(bufferOf(output, buffers));
         }
         changed.clear();
