@@ -21,6 +21,10 @@ typedef Node {
     unsigned before : 3;    /* while recovering: the newest entry when this incarnation began */
     unsigned admitted : 1 = 1;
     unsigned forgot : 1;    /* rolled back and not yet readmitted */
+#ifdef ROLLS
+    unsigned proven : 6;    /* the changes of members that greetings have shown to be committed */
+    unsigned reign : 3;     /* the last leadership in its log */
+#endif
     unsigned owned : 5;     /* every campaign that it ever ran */
     unsigned promised : 5;  /* all-member campaigns that know this incarnation */
     unsigned granted : 5;   /* votes and acks that have left the node, which no restart can call back */
@@ -49,7 +53,38 @@ bit committedEntrySurvives = 1, laterLeaderHoldsIt = 1, oneLeaderATerm = 1, notR
 
 #define me node[_pid]
 #define contains(tip, e) ((entry[tip].path & bit_(e)) != 0)
-#define asGood(a, b) (entry[a].term > entry[b].term || (entry[a].term == entry[b].term && a >= b))
+#define asGood(a, b) (entry[a].term > entry[b].term || (entry[a].term == entry[b].term && length(a) >= length(b)))
+
+#ifdef ROLLS
+/* Node 0 founds the group, and each change adds the next node. A roll's identity is the set of changes before it. */
+byte changes;
+byte grownBy; /* the changes that had been committed when the founder's disk went back */
+bit currentMemberKeepsIt = 1;
+#define ones(m) (((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1) + ((m) >> 5 & 1))
+#define length(tip) ones(entry[tip].path)
+#define rollOf(tip) (entry[tip].path & changes)
+#define members(tip) (1 + ones(rollOf(tip)))
+#define holds(tip, proof) ((rollOf(tip) & (proof)) == (proof))
+#define isCurrent(k) holds(campaign[k].tip, grownBy)
+/* The least that a log proves: of two changes, the first was committed. */
+#define provenBy(tip) (rollOf(tip) & (members(tip) == 3 -> -rollOf(tip) : 0))
+#define greeted(k) ((provenBy(campaign[k].tip) & ~me.proven) == 0)
+#ifdef ANY_ROLL
+#define hears(k) greeted(k)
+#else
+#define hears(k) (greeted(k) && holds(campaign[k].tip, me.proven | provenBy(me.tip)))
+#endif
+#define isOwnAddition(e) (_pid == 2 && (changes & bit_(e)))
+#else
+#define length(tip) (tip)
+#define members(tip) NODES
+#define isCurrent(k) 1
+#define hears(k) 1
+#define isOwnAddition(e) 0
+#endif
+#define everyone(k) members(campaign[k].tip)
+#define majority(k) (everyone(k) / 2 + 1)
+#define takesPart(k) (_pid < everyone(k) && hears(k))
 
 #ifdef SYMMETRY
 /* No field names a node, so sorting them merges the states that differ only in who is who. */
@@ -65,13 +100,14 @@ c_code {
 inline checkCommitted() {
     for (j : 1 .. entries) {
         if
-        :: entry[j].committed ->
+        :: entry[j].committed && isCurrent(entry[j].campaign) ->
             count = 0;
             for (i : 0 .. NODES - 1) { count = count + contains(node[i].tip, j) }
             committedEntrySurvives = count > 0;
             assert(committedEntrySurvives);
             for (i : 1 .. campaigns) {
-                laterLeaderHoldsIt = !campaign[i].won || campaign[i].term < entry[j].term || contains(campaign[i].tip, j);
+                laterLeaderHoldsIt = !campaign[i].won || !isCurrent(i) || campaign[i].term < entry[j].term ||
+                        contains(campaign[i].tip, j);
                 assert(laterLeaderHoldsIt)
             }
         :: else
@@ -119,7 +155,7 @@ inline openVote(k) {
 }
 
 /* A pre-vote only ever holds an ordinary campaign back, so that one goes without. */
-#define mayStand(t, all) (campaigns < CAMPAIGNS && t <= TERMS && t > me.term && (all || me.admitted) \
+#define mayStand(t, all) (campaigns < CAMPAIGNS && t <= TERMS && t > me.term && (all || me.admitted) && _pid < members(me.tip) \
         && (t == 1 || campaign[1].term == t - 1 || campaign[2].term == t - 1 || campaign[3].term == t - 1))
 inline stand(t, all) {
     stepDown();
@@ -153,13 +189,14 @@ inline stand(t, all) {
 #else
 #define termAllowsPrevote(k) (me.term < campaign[k].term)
 #endif
-#define mayPrevote(k) (campaign[k].phase == PREVOTING && !knows(k) && termAllowsPrevote(k) && asGood(campaign[k].tip, me.tip))
+#define mayPrevote(k) (campaign[k].phase == PREVOTING && takesPart(k) && !knows(k) && termAllowsPrevote(k) \
+        && asGood(campaign[k].tip, me.tip))
 inline prevote(k) {
     printf("node %d pre-votes for campaign %d\n", _pid, k);
     me.promised = me.promised | bit_(k);
     tally(promised, k);
     if
-    :: count == NODES -> openVote(k)
+    :: count == everyone(k) -> openVote(k)
     :: else
     fi
 }
@@ -167,18 +204,30 @@ inline prevote(k) {
 inline win(k) {
     printf("campaign %d wins term %d\n", k, campaign[k].term);
     for (i : 1 .. campaigns) {
-        oneLeaderATerm = !campaign[i].won || campaign[i].term != campaign[k].term;
+        oneLeaderATerm = !campaign[i].won || campaign[i].term != campaign[k].term || !isCurrent(i) || !isCurrent(k);
 #ifdef ONLY_ENTRIES
         oneLeaderATerm = 1;
 #endif
         assert(oneLeaderATerm)
     }
+#ifdef PROBE_OLD_ROLL
+    notReached = isCurrent(k);
+    assert(notReached);
+#endif
+#ifdef PROBE_LAGGING_VOTER
+    notReached = campaign[k].allMember || holds(me.tip, me.proven);
+    assert(notReached);
+#endif
     campaign[k].won = 1;
     campaign[k].phase = LEADING;
     forget(granted, bit_(k));
     for (i : 0 .. NODES - 1) {
         if
-        :: node[i].runs == k -> admit(i)
+        :: node[i].runs == k ->
+#ifdef ROLLS
+            node[i].reign = k;
+#endif
+            admit(i)
         :: else
         fi
     }
@@ -190,7 +239,7 @@ inline win(k) {
 #else
 #define voteCounts(k) (campaign[k].allMember -> knows(k) : me.admitted)
 #endif
-#define mayVote(k) (campaign[k].phase == VOTING && !(me.granted & bit_(k)) && voteCounts(k) && voteIsFree(k) \
+#define mayVote(k) (campaign[k].phase == VOTING && takesPart(k) && !(me.granted & bit_(k)) && voteCounts(k) && voteIsFree(k) \
         && asGood(campaign[k].tip, me.tip))
 inline castVote(k) {
     printf("node %d votes for campaign %d\n", _pid, k);
@@ -201,7 +250,7 @@ inline castVote(k) {
     me.promised = me.promised | (campaign[k].allMember << k);
     tally(granted, k);
     if
-    :: count == (campaign[k].allMember -> NODES : MAJORITY) -> win(k)
+    :: count == (campaign[k].allMember -> everyone(k) : majority(k)) -> win(k)
     :: else
     fi
 }
@@ -218,8 +267,9 @@ inline create() {
 }
 
 /* Any leader's append may arrive at any later time, even after that leader's disk is gone. */
-#define ackCounts(k, e) (me.admitted && campaign[k].phase == LEADING && entry[e].campaign == k && !entry[e].committed)
-#define mayStore(k, e) (campaign[k].won && campaign[k].term >= me.term && contains(campaign[k].tip, e) \
+#define ackCounts(k, e) (me.admitted && campaign[k].phase == LEADING && entry[e].campaign == k && !entry[e].committed \
+        && _pid < everyone(k) && !isOwnAddition(e))
+#define mayStore(k, e) (campaign[k].won && hears(k) && campaign[k].term >= me.term && contains(campaign[k].tip, e) \
         && (!contains(me.tip, e) || (ackCounts(k, e) && !(me.acked & bit_(e)))))
 inline store(k, e) {
     printf("node %d stores through entry %d from campaign %d\n", _pid, e, k);
@@ -229,6 +279,14 @@ inline store(k, e) {
     fi;
     me.vote = (me.term == campaign[k].term -> me.vote : 0);
     me.term = campaign[k].term;
+#ifdef ROLLS
+    for (j : 1 .. entries) {
+        currentMemberKeepsIt = contains(me.tip, e) || !holds(me.tip, grownBy) || !entry[j].committed ||
+                !contains(me.tip, j) || contains(e, j);
+        assert(currentMemberKeepsIt)
+    }
+    me.reign = (contains(me.tip, e) -> me.reign : entry[e].campaign);
+#endif
     me.tip = (contains(me.tip, e) -> me.tip : e);
     for (j : 1 .. e) {
         if
@@ -236,7 +294,7 @@ inline store(k, e) {
             me.acked = me.acked | bit_(j);
             tally(acked, j);
             if
-            :: count == MAJORITY -> printf("entry %d is committed\n", j); entry[j].committed = 1; forget(acked, bit_(j))
+            :: count >= majority(k) -> printf("entry %d is committed\n", j); entry[j].committed = 1; forget(acked, bit_(j))
             :: else
             fi
         :: else
@@ -277,7 +335,14 @@ inline restart() {
 }
 
 #define forgetful (node[0].forgot + node[1].forgot + node[2].forgot + (NODES > 3 -> node[NODES - 2].forgot + node[NODES - 1].forgot : 0))
+#ifdef ROLLS
+#define isGrowth(e) (entry[e].committed && (changes & bit_(e)) && members(e) == NODES)
+#define growth(e) (isGrowth(e) -> rollOf(e) : 0)
+#define grown (growth(3) | growth(4) | growth(5))
+#define mayRollBack (_pid == 0 && grownBy == 0 && grown != 0)
+#else
 #define mayRollBack (me.term != 0 && (me.forgot || forgetful < MAJORITY - 1))
+#endif
 inline rollBack() {
     printf("node %d loses its disk\n", _pid);
     restart();
@@ -285,8 +350,43 @@ inline rollBack() {
     me.term = 0;
     me.vote = 0;
     me.tip = 0;
+#ifdef ROLLS
+    me.proven = 0;
+    me.reign = 0;
+    grownBy = grown;
+#endif
     checkCommitted()
 }
+
+#ifdef ROLLS
+#define ownTip campaign[me.runs].tip
+#define mayChange (mayCreate && entry[ownTip].campaign == me.runs && entry[ownTip].committed && members(ownTip) < NODES)
+inline change() {
+    create();
+    printf("entry %d adds a member\n", entries);
+    changes = changes | bit_(entries)
+}
+
+#define mayWinAlone (me.runs != 0 && campaign[me.runs].phase != LEADING && everyone(me.runs) == 1 && hears(me.runs))
+inline winAlone() {
+    openVote(me.runs);
+    win(me.runs)
+}
+
+/* An admission is void if the node lacks a proven change, and its last leader was none of those before that change. */
+#define ledBefore(k, e) (contains(campaign[k].tip, e) && entry[e].campaign == me.reign)
+#define isVouchedFor(k) (me.reign == 0 || ledBefore(k, 1) || ledBefore(k, 2) || ledBefore(k, 3) || ledBefore(k, 4) || ledBefore(k, 5))
+inline greet(k) {
+    printf("node %d is greeted by campaign %d\n", _pid, k);
+    me.proven = me.proven | provenBy(campaign[k].tip);
+#ifndef KEEPS_ADMISSION
+    if
+    :: me.admitted && !holds(me.tip, me.proven) && !isVouchedFor(k) -> restart()
+    :: else
+    fi
+#endif
+}
+#endif
 
 /* Clears what can no longer matter, so that equal situations are equal states. */
 inline tidy() {
@@ -307,6 +407,10 @@ active [NODES] proctype Member() {
     FOR_CAMPAIGN(1) FOR_CAMPAIGN(2) FOR_CAMPAIGN(3) FOR_CAMPAIGN(4)
     FOR_ENTRY(1) FOR_ENTRY(2) FOR_ENTRY(3) FOR_ENTRY(4) FOR_ENTRY(5)
     STEP(mayCreate, create())
+#ifdef ROLLS
+    STEP(mayChange, change()) STEP(mayWinAlone, winAlone())
+    STEP(!greeted(1), greet(1)) STEP(!greeted(2), greet(2)) STEP(!greeted(3), greet(3)) STEP(!greeted(4), greet(4))
+#endif
     STEP(mayRollBack, rollBack())
     STEP(REBOOTS, printf("node %d reboots\n", _pid); restart())
     od
