@@ -1,7 +1,7 @@
 package io.kestrel.protocol;
 
 /**
- * How a {@link Codec} writes and reads one type. A value's {@code version} is the latest among the fields that lead to it.
+ * How a {@link Codec} writes and reads one type. A value's version is the latest among the fields that lead to it.
  *
  * @param versions has bit N set if a field within the type is of version N
  */

@@ -224,7 +224,8 @@ final class Shapes {
                     return byTag[tag].shape.decoder().read(sections, version);
                 },
                 byClass.values().stream()
-                        .mapToInt(member -> member.shape.versions()).reduce(Shape.FIRST_VERSION, (a, b) -> a | b));
+                        .mapToInt(member -> member.shape.versions())
+                        .reduce(Shape.FIRST_VERSION, (a, b) -> a | b));
     }
 
     private static Stream<Class<?>> recordsOf(Class<?> type) {

@@ -106,7 +106,9 @@ final class Follower implements Role {
                             syncedIndex,
                             installer.restoredIndex(),
                             history.standing(),
-                            ackDue ? nowNs : 0, isShared(trail.lastIndex()) ? trail.lastIndex() : 0, trail.lastDigest()));
+                            ackDue ? nowNs : 0,
+                            isShared(trail.lastIndex()) ? trail.lastIndex() : 0,
+                            trail.lastDigest()));
             if (ackDue) {
                 reply(candidacy.fitness());
             }

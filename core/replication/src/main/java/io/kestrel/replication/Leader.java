@@ -435,7 +435,8 @@ final class Leader implements Role {
         for (Member member : members) {
             if (!member.name().equals(settings.name()) && find(member.name()) == null) {
                 // Only the election vouches for a member that has not yet answered, so adding one buys no time.
-                followers.add(new Progress(settings, history, peers, agreement.trail, member.name(), log.lastIndex(), startNs));
+                followers.add(new Progress(
+                        settings, history, peers, agreement.trail, member.name(), log.lastIndex(), startNs));
             }
         }
 

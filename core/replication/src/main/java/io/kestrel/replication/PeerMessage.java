@@ -83,7 +83,9 @@ public sealed interface PeerMessage {
             long admitIndex,
             int salt,
             DirectBuffer entries,
-            @Since(4) long asOfNs, @Since(5) long digestIndex, @Since(5) long digest)
+            @Since(4) long asOfNs,
+            @Since(5) long digestIndex,
+            @Since(5) long digest)
             implements PeerMessage {
         static final long UNPROVED = Long.MIN_VALUE;
     }
@@ -103,7 +105,10 @@ public sealed interface PeerMessage {
             long syncedIndex,
             long restoredIndex,
             Standing follower,
-            @Since(4) long sentNs, @Since(5) long digestIndex, @Since(5) long digest) implements PeerMessage {}
+            @Since(4) long sentNs,
+            @Since(5) long digestIndex,
+            @Since(5) long digest)
+            implements PeerMessage {}
 
     /** The follower's log can match the leader's no later than this entry. */
     @Tag(6)
@@ -135,7 +140,11 @@ public sealed interface PeerMessage {
 
     /** The leader's commit index, between heartbeats. It gets no answer. */
     @Tag(14)
-    record Commit(long term, long index, @Since(5) long digestIndex, @Since(5) long digest) implements PeerMessage {}
+    record Commit(
+            long term,
+            long index,
+            @Since(5) long digestIndex,
+            @Since(5) long digest) implements PeerMessage {}
 
     /** The sender is copying its state. */
     @Tag(15)

@@ -145,7 +145,9 @@ final class Progress {
     void sendCommit(long nowNs) {
         if (toldCommitIndex < sentIndex && !isResting(nowNs)) {
             toldCommitIndex = history.commitIndex();
-            peers.tell(name, new PeerMessage.Commit(history.term(), toldCommitIndex, trail.lastIndex(), trail.lastDigest()));
+            peers.tell(
+                    name,
+                    new PeerMessage.Commit(history.term(), toldCommitIndex, trail.lastIndex(), trail.lastDigest()));
         }
     }
 
@@ -200,6 +202,8 @@ final class Progress {
                         admitIndex,
                         salt,
                         entries,
-                        asOfNs, trail.lastIndex(), trail.lastDigest()));
+                        asOfNs,
+                        trail.lastIndex(),
+                        trail.lastDigest()));
     }
 }

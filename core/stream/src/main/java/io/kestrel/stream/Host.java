@@ -146,7 +146,7 @@ public final class Host implements StateMachine {
 
     @Override
     public long quickDigest() {
-        return 31 * state.machine.digest() /*Q*/ + state.outputs.digest();
+        return 31 * state.machine.quickDigest() + state.outputs.digest();
     }
 
     @Override

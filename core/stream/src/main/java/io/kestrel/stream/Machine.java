@@ -129,6 +129,11 @@ public interface Machine {
     /** A cheap checksum of the state, equal on replicas that have applied the same input, restored or not. */
     long digest();
 
+    /** Taken after every command. A machine whose digest allocates gives a part of it, or a constant. */
+    default long quickDigest() {
+        return digest();
+    }
+
     /** Starts a snapshot. It is read to its end, or this machine is discarded, before another starts. */
     Image image();
 

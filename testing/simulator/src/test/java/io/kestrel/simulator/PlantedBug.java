@@ -2,6 +2,8 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+
 /** Mistakes in production source, each a text substitution. A space in the original stands for any white space. */
 enum PlantedBug {
     NO_FENCE("stream/Inlet", "? 1 : 0; return refusal;", "? 1 : 0; return null;"),
@@ -89,6 +91,26 @@ enum PlantedBug {
             "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",
             () -> new ReplayTest().theLogContradictsAReplicaThatDivergesAsItReplays()),
+    DIGEST_IN_AN_APPEND_IGNORED(
+            "replication/Follower",
+            "if (isShared(digestIndex))",
+            "if (false)",
+            () -> IntStream.of(110, 160)
+                    .forEach(afterMs -> new ExchangedDigestsTest()
+                            .aFollowerThatDivergedJustBeforeItsLeaderDiedDoesNotLeadBesideOneThatReplays(afterMs))),
+    DIGEST_IN_AN_ACKNOWLEDGEMENT_IGNORED(
+            "replication/Leader",
+            "ack.digestIndex() <= history.commitIndex()",
+            "false",
+            () -> IntStream.of(110, 160)
+                    .forEach(afterMs ->
+                            new ExchangedDigestsTest().aLeaderStopsServingAsSoonAsItsOnlyFollowerDiffers(afterMs))),
+    OUTVOTED_PEER_DISPUTES_AGAIN(
+            "replication/Comparison",
+            "differs && !differed",
+            "differs",
+            () -> new ExchangedDigestsTest()
+                    .aFollowerThatCannotHearTheVerdictDoesNotInterruptItsLeaderAtEveryExchange()),
     OUTSIDER_MOVES_THE_LEADER(
             "node/Detour",
             "caller.scope() == Scope.NODE",
