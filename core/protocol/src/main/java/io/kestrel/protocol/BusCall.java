@@ -28,11 +28,19 @@ public sealed interface BusCall {
 
     /** Registers or retires a consumer. */
     sealed interface Registration extends BusCall {
+        String TOO_OLD = "too many consumers have changed since this was sent; send it again if it is still wanted";
+
         /** See {@link #after}. Zero is not checked. */
         long nextNumber();
 
         /** The same call, to be refused if the opposite has been done to the consumer since these cursors were read. */
         Registration after(Cursors seen);
+
+        /** The cause of that refusal. */
+        default String overtaken() {
+            return consumer() + " has been " + (this instanceof Register ? "retired" : "registered")
+                    + " since this was sent; send it again if it is still wanted";
+        }
     }
 
     /** Names a consumer, whose cursor starts at the trim point. Registering again changes nothing. */
@@ -78,12 +86,19 @@ public sealed interface BusCall {
         }
     }
 
-    /** The bus's own: a cursor that it had confirmed before it lost its tail. It may be beyond what has been refilled. */
+    /** The bus's own, until its first {@link Adopt}: a cursor that it had confirmed before it lost its tail. */
     @Tag(5)
     record Recall(String stream, String consumer, long id, long bornMs) implements BusCall {
         /** The version of the rules that it needs. */
         public static final int RULES = 4;
     }
+
+    /**
+     * The bus's own: a list that order management has committed. One of an earlier version does nothing. Its cursors may be beyond
+     * what has been refilled. {@code stream} is the one to describe in the answer.
+     */
+    @Tag(6)
+    record Adopt(String stream, ConsumerList list) implements BusCall {}
 
     /** The query. */
     @Tag(4)
@@ -92,7 +107,7 @@ public sealed interface BusCall {
     /**
      * A stream's positions after the call. {@code error} is empty unless the call was refused.
      *
-     * @param nextNumber the number that the bus group's next {@link Registration} will have, or zero if it does not count them
+     * @param nextNumber above that of every {@link Registration} so far, and at most that of the next
      * @param holders the consumers whose registration has a number
      */
     record Cursors(
@@ -110,6 +125,10 @@ public sealed interface BusCall {
 
         public Cursors(String error, Position trimmed, Position tail, List<Cursor> consumers, long nextNumber) {
             this(error, trimmed, tail, consumers, nextNumber, List.of());
+        }
+
+        public static Cursors failed(String error) {
+            return new Cursors(error, Position.START, Position.START, List.of());
         }
 
         /** Zero for a name that is not registered, or was registered before registrations had numbers. */

@@ -110,15 +110,13 @@ public sealed interface OmsCall {
         public static final int RULES = 3;
     }
 
-    /** From a bus group's leader: replaces the copy of its consumers' cursors, which it asks for if it may have lost its tail. */
+    /**
+     * From a bus group's leader: replaces its list, if that has the version {@code replaces}. In a list with a version, no
+     * registration's cursor goes back.
+     */
     @Tag(80)
-    record KeepConsumers(int busGroup, List<NamedConsumer> consumers) implements OmsCall {
-        /** The version of the rules that this and {@link GetConsumers} need. */
-        public static final int RULES = 4;
-    }
-
-    /** {@code bornMs} tells one registration of the name from the next. Those that are retired come first. */
-    record NamedConsumer(String stream, String name, long committedId, long bornMs, boolean retired) {}
+    record KeepConsumers(
+            int busGroup, ConsumerList list, @Since(5) long replaces) implements OmsCall {}
 
     /** Answered with {@link OmsReply.Consumers}. */
     @Tag(81)

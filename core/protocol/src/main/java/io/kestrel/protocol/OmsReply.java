@@ -145,8 +145,9 @@ public sealed interface OmsReply {
     @Tag(10)
     record AuditTrail(List<AuditEntry> entries, boolean more) implements OmsReply {}
 
+    /** {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}. */
     @Tag(80)
-    record Consumers(List<OmsCall.NamedConsumer> consumers) implements OmsReply {}
+    record Consumers(ConsumerList list, @Since(5) boolean hasVersions) implements OmsReply {}
 
     /** Who did what. {@code error} is empty unless the change failed. */
     record AuditEntry(long number, long timeMs, Identity by, String action, String error) {}

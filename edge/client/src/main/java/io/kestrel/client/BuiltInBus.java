@@ -37,6 +37,17 @@ final class BuiltInBus implements Bus {
                 timeout);
     }
 
+    /** Only a new name needs order management. For any other, a commit of nothing shows that the key may move its cursor. */
+    @Override
+    public BusCall.Cursors register(String stream, String consumer, Duration timeout) {
+        BusCall.Cursors seen = send(new BusCall.Describe(stream), timeout);
+        boolean known =
+                seen.consumers().stream().anyMatch(cursor -> cursor.consumer().equals(consumer));
+        return send(
+                known ? new BusCall.Commit(stream, consumer, 0) : new BusCall.Register(stream, consumer).after(seen),
+                timeout);
+    }
+
     private BusCall.Cursors send(BusCall call, Duration timeout) {
         DirectBuffer reply = connections
                 .group(membersOfStream.apply(call.stream()))

@@ -1,9 +1,13 @@
 package io.kestrel.bus;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.BusHolds;
+import io.kestrel.protocol.ConsumerList;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Since;
@@ -16,6 +20,7 @@ import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +52,8 @@ public final class BusMachine implements Machine {
             List<Topic> topics,
             @Since(2) int rules,
             @Since(4) Registrations.State registrations,
-            @Since(4) Lives.State lives) {}
+            @Since(4) Lives.State lives,
+            @Since(5) ConsumerList adopted) {}
 
     private static final Envelope<State> STATE = new Envelope<>(State.class);
 
@@ -57,6 +63,11 @@ public final class BusMachine implements Machine {
     private final Registrations registrations = new Registrations();
     private final Lives lives = new Lives();
     private int rules = 1;
+
+    /** Its cursors are those of when it was adopted. */
+    private ConsumerList adopted = ConsumerList.NONE;
+
+    private Map<ConsumerList.Name, ConsumerList.Entry> adoptedByName = Map.of();
 
     public BusMachine(Outboxes outboxes) {
         this.outboxes = outboxes;
@@ -72,8 +83,55 @@ public final class BusMachine implements Machine {
         return List.copyOf(cursors.keySet());
     }
 
-    public Lives lives() {
-        return lives;
+    /** Whether order management owns the consumers' names. Only the {@link BusHolds} are then the bus's own. */
+    public boolean hasAdopted() {
+        return adopted.version() > 0;
+    }
+
+    /** The consumers, as order management is to keep them. The cluster's own send their cursors again unasked, and need none there. */
+    public ConsumerList list() {
+        ConsumerList all = withAllCursors();
+        long none = hasAdopted() ? ConsumerList.AT_THE_TRIM : 0;
+        return all.withCursors(entry -> BusCall.isReserved(entry.name()) || rules < 4 ? none : entry.committedId());
+    }
+
+    private ConsumerList withAllCursors() {
+        if (hasAdopted()) {
+            return adopted.withCursors(
+                    entry -> requireNonNull(cursorsOf(entry.stream()).get(entry.name())));
+        }
+        List<ConsumerList.Entry> entries = new ArrayList<>(lives.lastRetired());
+        cursors.forEach((stream, consumers) -> consumers.forEach((name, id) -> {
+            if (!BusHolds.isHold(name)) {
+                entries.add(new ConsumerList.Entry(
+                        stream, name, id, lives.of(stream, name).bornMs(), false));
+            }
+        }));
+        return new ConsumerList(entries, 0, 0);
+    }
+
+    /** Until it has adopted a list: what it must log to have all that order management's copy has. */
+    public List<BusCall> missedUnderRules4(ConsumerList copy) {
+        List<BusCall> missed = lives.missed(list(), copy);
+        return rules >= BusCall.Recall.RULES
+                ? missed
+                : missed.stream()
+                        .filter(call -> call instanceof BusCall.Recall)
+                        .<BusCall>map(call -> new BusCall.Register(call.stream(), call.consumer()))
+                        .toList();
+    }
+
+    /** Once it has adopted a list: why the next may not have this change, or empty. */
+    public String objection(BusCall.Registration change) {
+        // It may have been sent before the first list.
+        String error = change.nextNumber() <= registrations.nextNumber() ? registrations.objection(change) : "";
+        error = error.isEmpty() ? adopted.objection(change) : error;
+        if (!error.isEmpty() || change instanceof BusCall.Retire) {
+            return error;
+        }
+        return cursors.containsKey(change.stream()) || isVenues(change)
+                ? lackOfRoom(change)
+                : owners.objectionToAwait(change.stream(), change.consumer());
     }
 
     /** The subject of the publish key whose stream this is, or empty. */
@@ -129,7 +187,7 @@ public final class BusMachine implements Machine {
         if (query != call instanceof BusCall.Describe) {
             return "only Describe is a query";
         }
-        if (call instanceof BusCall.Recall) {
+        if (call instanceof BusCall.Recall || call instanceof BusCall.Adopt) {
             return "only the bus itself recalls a cursor";
         }
         if (!Streams.isValidName(call.stream()) || (!query && !Streams.isValidName(call.consumer()))) {
@@ -158,6 +216,65 @@ public final class BusMachine implements Machine {
     @Override
     public DirectBuffer onCommand(DirectBuffer body, long timeMs) {
         BusCall call = BusCall.CODEC.decode(body);
+        if (call instanceof BusCall.Adopt adopt) {
+            adopt(adopt.list());
+            return describe(call.stream(), "");
+        }
+        return describe(call.stream(), hasAdopted() ? applyToAdopted(call) : applyToOwn(call, timeMs));
+    }
+
+    private void adopt(ConsumerList list) {
+        if (list.version() < adopted.version()) {
+            return;
+        }
+        setAdopted(list.raisedTo(withAllCursors()));
+        cursors.values().forEach(consumers -> consumers.keySet().removeIf(name -> !BusHolds.isHold(name)));
+        for (ConsumerList.Entry entry : adopted.entries()) {
+            if (entry.retired()) {
+                continue;
+            }
+            if (!cursors.containsKey(entry.stream())) {
+                // There was room when it was registered, so it stays even if there is none now.
+                var unused = admit(new BusCall.Register(entry.stream(), entry.name()));
+            }
+            Map<String, Long> consumers = consumersOf(entry.stream());
+            long id = entry.committedId();
+            consumers.put(
+                    entry.name(),
+                    id == ConsumerList.AT_THE_TRIM
+                            ? outboxes.named(entry.stream()).trimmed().id()
+                            : id);
+        }
+    }
+
+    private void setAdopted(ConsumerList list) {
+        adopted = list;
+        adoptedByName = list.living();
+    }
+
+    private String applyToAdopted(BusCall call) {
+        if (BusHolds.isHold(call.consumer())) {
+            return apply(call);
+        }
+        if (!(call instanceof BusCall.Commit commit)) {
+            return call instanceof BusCall.Retire && !isRegistered(call) ? "" : BusCall.Registration.TOO_OLD;
+        }
+        // A commit of nothing is how a consumer learns its number. The cluster's own commit what is stored for good.
+        boolean checked = commit.id() > 0 && isRegistered(call) && !BusCall.isReserved(call.consumer());
+        if (checked && commit.registration() != registrationOf(call.stream(), call.consumer())) {
+            return call.consumer() + " has been registered on " + call.stream()
+                    + " since this consumer was opened; open it again if the name is still its own"
+                    + (commit.registration() == 0 ? ". A client of 0.4.0 or earlier must be upgraded first" : "");
+        }
+        return apply(call);
+    }
+
+    private long registrationOf(String stream, String consumer) {
+        ConsumerList.Entry entry = adoptedByName.get(new ConsumerList.Name(stream, consumer));
+        return entry == null ? 0 : entry.registration();
+    }
+
+    private String applyToOwn(BusCall call, long timeMs) {
         boolean was = isRegistered(call);
         String error = call instanceof BusCall.Registration change && rules >= 4 ? applyInOrder(change) : apply(call);
         if (rules >= 4 && was != isRegistered(call)) {
@@ -169,17 +286,20 @@ public final class BusMachine implements Machine {
                 lives.begin(call.stream(), call.consumer(), timeMs);
             }
         }
-        return describe(call.stream(), error);
+        return error;
     }
 
-    private boolean isRegistered(BusCall call) {
-        return cursors.getOrDefault(call.stream(), Collections.emptyNavigableMap())
-                .containsKey(call.consumer());
+    public boolean isRegistered(BusCall call) {
+        return cursorsOf(call.stream()).containsKey(call.consumer());
+    }
+
+    private Map<String, Long> cursorsOf(String stream) {
+        return cursors.getOrDefault(stream, Collections.emptyNavigableMap());
     }
 
     private String applyInOrder(BusCall.Registration call) {
         boolean registers = call instanceof BusCall.Register;
-        String error = registrations.objection(call.nextNumber(), call.stream(), call.consumer(), registers);
+        String error = registrations.objection(call);
         error = error.isEmpty() ? apply(call) : error;
         if (error.isEmpty()) {
             String stream = cursors.containsKey(call.stream()) ? call.stream() : Registrations.ABSENT_STREAM;
@@ -230,6 +350,7 @@ public final class BusMachine implements Machine {
         startRules(Math.max(1, state.rules), 0);
         registrations.restore(state.registrations);
         lives.restore(state.lives);
+        setAdopted(state.adopted);
         for (Topic topic : state.topics) {
             owners.restore(topic.stream, topic.owner);
             Map<String, Long> consumers = consumersOf(topic.stream);
@@ -246,9 +367,21 @@ public final class BusMachine implements Machine {
         if (call instanceof BusCall.Commit) {
             return notRegistered(call);
         }
-        boolean venues =
-                BusCall.isReserved(consumer) && !BusCall.isGuestStream(call.stream()) && cursors.size() < MAX_STREAMS;
-        return venues || call instanceof BusCall.Retire ? "" : owners.claimToAwait(call.stream(), consumer);
+        return isVenues(call) || call instanceof BusCall.Retire ? "" : owners.claimToAwait(call.stream(), consumer);
+    }
+
+    private boolean isVenues(BusCall call) {
+        return BusCall.isReserved(call.consumer())
+                && !BusCall.isGuestStream(call.stream())
+                && cursors.size() < MAX_STREAMS;
+    }
+
+    private String lackOfRoom(BusCall register) {
+        int count = cursorsOf(register.stream()).size();
+        boolean assured = rules >= 2 && BusCall.isReserved(register.consumer()) && count < 2 * MAX_CONSUMERS;
+        return isRegistered(register) || count < MAX_CONSUMERS || assured
+                ? ""
+                : "a stream has at most " + MAX_CONSUMERS + " consumers";
     }
 
     private static String notRegistered(BusCall call) {
@@ -261,9 +394,9 @@ public final class BusMachine implements Machine {
         Outbox stream = outboxes.named(call.stream());
         String consumer = call.consumer();
         if (call instanceof BusCall.Register) {
-            boolean assured = rules >= 2 && BusCall.isReserved(consumer) && consumers.size() < 2 * MAX_CONSUMERS;
-            if (!consumers.containsKey(consumer) && consumers.size() >= MAX_CONSUMERS && !assured) {
-                return "a stream has at most " + MAX_CONSUMERS + " consumers";
+            String error = lackOfRoom(call);
+            if (!error.isEmpty()) {
+                return error;
             }
             consumers.putIfAbsent(consumer, stream.trimmed().id());
         } else if (call instanceof BusCall.Commit commit) {
@@ -297,7 +430,11 @@ public final class BusMachine implements Machine {
                 stream == null ? Position.START : stream.trimmed(),
                 stream == null ? Position.START : stream.last(),
                 listed(name),
-                registrations.nextNumber()));
+                hasAdopted() ? adopted.version() + 1 : registrations.nextNumber(),
+                cursorsOf(name).keySet().stream()
+                        .map(consumer -> new BusCall.Holder(consumer, registrationOf(name, consumer)))
+                        .filter(holder -> holder.registration() != 0)
+                        .toList()));
     }
 
     /** Until the fourth rules start, the bytes are those of the releases that do not know them. */
@@ -312,11 +449,12 @@ public final class BusMachine implements Machine {
                         .toList(),
                 rules,
                 registrations.state(),
-                lives.state());
+                lives.state(),
+                adopted);
     }
 
     private List<BusCall.Cursor> listed(String stream) {
-        return cursors.getOrDefault(stream, Collections.emptyNavigableMap()).entrySet().stream()
+        return cursorsOf(stream).entrySet().stream()
                 .map(cursor -> new BusCall.Cursor(cursor.getKey(), cursor.getValue()))
                 .toList();
     }

@@ -1,25 +1,29 @@
 package io.kestrel.bus;
 
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.BusHolds;
+import io.kestrel.protocol.ConsumerList;
+import io.kestrel.protocol.ConsumerList.Entry;
+import io.kestrel.protocol.ConsumerList.Name;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Tells one registration of a name from the next, and remembers the last that were retired. So two lists of consumers can be
- * merged without knowing which is the newer.
+ * How rules 4 tell one registration of a name from the next, and remember the last that were retired. It is used until the bus
+ * adopts its first {@link ConsumerList}. Release 0.4.0 could store a registration as both ended and living; such a one is living.
  */
-public final class Lives {
+final class Lives {
     private static final int ENDED_KEPT = 1_024;
 
     /** {@code bornMs} is about when it was registered, or 0 if that was under earlier rules. */
-    public record Life(String stream, String consumer, long bornMs) {}
+    record Life(String stream, String consumer, long bornMs) {}
 
     /** As it is stored. {@code ended} is oldest first. */
     record State(long lastBornMs, List<Life> living, List<Life> ended) {}
-
-    private record Name(String stream, String consumer) {}
 
     private final NavigableMap<Name, Life> living =
             new TreeMap<>(Comparator.comparing(Name::stream).thenComparing(Name::consumer));
@@ -27,13 +31,43 @@ public final class Lives {
     private long lastBornMs;
 
     /** Of a consumer that is registered. */
-    public Life of(String stream, String consumer) {
+    Life of(String stream, String consumer) {
         return living.getOrDefault(new Name(stream, consumer), new Life(stream, consumer, 0));
     }
 
     /** Oldest first. */
-    public List<Life> ended() {
-        return List.copyOf(ended);
+    List<Entry> lastRetired() {
+        List<Entry> retired = ended.stream()
+                .filter(life -> !BusHolds.isHold(life.consumer))
+                .filter(life -> !life.equals(living.get(new Name(life.stream, life.consumer))))
+                .map(life -> new Entry(life.stream, life.consumer, 0, life.bornMs, true))
+                .toList();
+        return retired.subList(Math.max(0, retired.size() - ConsumerList.RETIRED_KEPT), retired.size());
+    }
+
+    /** What a bus must log to have all that its copy has. Of two registrations of a name, the later stands. */
+    List<BusCall> missed(ConsumerList own, ConsumerList copy) {
+        Map<Name, Entry> held = own.living();
+        Map<Name, Entry> kept = copy.living();
+        List<BusCall> missed = new ArrayList<>();
+        for (Entry theirs : copy.entries()) {
+            if (theirs.retired() && kept.containsKey(theirs.key())) {
+                continue;
+            }
+            Entry ours = held.get(theirs.key());
+            if (ours != null && ours.bornMs() < theirs.bornMs() + (theirs.retired() ? 1 : 0)) {
+                missed.add(new BusCall.Retire(theirs.stream(), theirs.name()));
+                held.remove(theirs.key());
+                ours = null;
+            }
+            boolean lacks = ours == null
+                    ? !ended.contains(new Life(theirs.stream(), theirs.name(), theirs.bornMs()))
+                    : ours.bornMs() == theirs.bornMs() && ours.committedId() < theirs.committedId();
+            if (lacks && !theirs.retired()) {
+                missed.add(new BusCall.Recall(theirs.stream(), theirs.name(), theirs.committedId(), theirs.bornMs()));
+            }
+        }
+        return missed;
     }
 
     void begin(String stream, String consumer, long timeMs) {
@@ -54,7 +88,7 @@ public final class Lives {
     }
 
     State state() {
-        return new State(lastBornMs, List.copyOf(living.values()), ended());
+        return new State(lastBornMs, List.copyOf(living.values()), List.copyOf(ended));
     }
 
     void restore(State state) {

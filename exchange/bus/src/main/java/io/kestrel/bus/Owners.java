@@ -45,24 +45,32 @@ final class Owners {
         return holder.isEmpty() ? claim(stream, PUBLISHER, subject, MAX_PUBLISHED) : holder.equals(subject);
     }
 
-    /** Returns why a consumer may not register on a stream that nobody has yet published, or empty. */
+    /** Returns {@link #objectionToAwait}. */
     String claimToAwait(String stream, String consumer) {
-        return claim(stream, READER, consumer, MAX_AWAITED)
+        return claim(stream, READER, consumer, MAX_AWAITED) ? "" : objectionToAwait(stream, consumer);
+    }
+
+    /** Why a consumer may not register on a stream that nobody has yet published, or empty. */
+    String objectionToAwait(String stream, String consumer) {
+        return fits(READER, consumer, MAX_AWAITED)
                 ? ""
                 : "the bus has no stream " + stream + ", and a consumer may wait for at most " + SHARE
                         + " such streams, all consumers for " + MAX_AWAITED;
     }
 
     private boolean claim(String stream, String kind, String subject, int capacity) {
-        String owner = kind + subject;
-        boolean fits = byStream.values().stream().filter(owner::equals).count() < SHARE
+        boolean fits = fits(kind, subject, capacity);
+        if (fits) {
+            byStream.put(stream, kind + subject);
+        }
+        return fits;
+    }
+
+    private boolean fits(String kind, String subject, int capacity) {
+        return byStream.values().stream().filter((kind + subject)::equals).count() < SHARE
                 && byStream.values().stream()
                                 .filter(any -> any.startsWith(kind))
                                 .count()
                         < capacity;
-        if (fits) {
-            byStream.put(stream, owner);
-        }
-        return fits;
     }
 }

@@ -1,11 +1,12 @@
 package io.kestrel.bus;
 
+import io.kestrel.protocol.BusCall;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * When consumers were last registered or retired, counted over the whole bus group. A call says how far that count had come
- * before it was sent, so a late copy cannot undo what was done since.
+ * before it was sent, so a late copy cannot undo what was done since. The count ends when the bus adopts its first list.
  */
 final class Registrations {
     static final int KEPT = 1_024;
@@ -25,23 +26,21 @@ final class Registrations {
         return latest.isEmpty() ? 1 : latest.get(latest.size() - 1).number + 1;
     }
 
-    /** Why a call that was sent when {@code next} was the next number is too late, or empty. Zero is not checked. */
-    String objection(long next, String stream, String consumer, boolean registers) {
+    /** Why a call is too late, or empty. */
+    String objection(BusCall.Registration call) {
+        long next = call.nextNumber();
         if (next == 0) {
             return "";
         }
         if (next <= forgottenThrough || next > nextNumber()) {
-            return "too many consumers have changed since this was sent; send it again if it is still wanted";
+            return BusCall.Registration.TOO_OLD;
         }
         boolean overtaken = latest.stream()
                 .anyMatch(other -> other.number >= next
-                        && other.registered != registers
-                        && other.consumer.equals(consumer)
-                        && (other.stream.equals(stream) || other.stream.equals(ABSENT_STREAM)));
-        return overtaken
-                ? consumer + " has been " + (registers ? "retired" : "registered")
-                        + " since this was sent; send it again if it is still wanted"
-                : "";
+                        && other.registered != call instanceof BusCall.Register
+                        && other.consumer.equals(call.consumer())
+                        && (other.stream.equals(call.stream()) || other.stream.equals(ABSENT_STREAM)));
+        return overtaken ? call.overtaken() : "";
     }
 
     void add(String stream, String consumer, boolean registered) {

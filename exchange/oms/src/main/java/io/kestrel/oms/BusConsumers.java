@@ -1,15 +1,19 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.ConsumerList;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A copy of the outside consumers on each group of the built-in bus. Nothing here acts on it. */
+/** The consumers on each group of the built-in bus. Nothing here acts on it. */
 final class BusConsumers {
-    record Stored(List<OmsCall.KeepConsumers> buses) {}
+    record Bus(int group, ConsumerList list) {}
+
+    record Stored(List<Bus> buses) {}
 
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
@@ -19,24 +23,38 @@ final class BusConsumers {
         words = memory.array(0);
     }
 
-    List<OmsCall.NamedConsumer> of(int busGroup) {
-        return buses().filter(bus -> bus.busGroup() == busGroup)
-                .flatMap(bus -> bus.consumers().stream())
-                .toList();
+    ConsumerList of(int busGroup) {
+        return buses().filter(bus -> bus.group == busGroup)
+                .map(Bus::list)
+                .findFirst()
+                .orElse(ConsumerList.NONE);
     }
 
-    void keep(OmsCall.KeepConsumers latest) {
-        List<OmsCall.KeepConsumers> all = Stream.concat(
-                        buses().filter(bus -> bus.busGroup() != latest.busGroup()), Stream.of(latest))
+    void keep(OmsCall.KeepConsumers call) {
+        var unused = keep(call, false);
+    }
+
+    OmsReply keep(OmsCall.KeepConsumers call, boolean hasVersions) {
+        ConsumerList before = of(call.busGroup());
+        if (hasVersions && before.version() != call.replaces()) {
+            return new OmsReply.Failed("the consumers have changed since this was sent");
+        }
+        ConsumerList list = before.version() == 0 ? call.list() : call.list().raisedTo(before);
+        store(new Bus(call.busGroup(), list), hasVersions ? ConsumerList.RULES : 1);
+        return new OmsReply.Done(false);
+    }
+
+    private void store(Bus latest, int format) {
+        List<Bus> all = Stream.concat(buses().filter(bus -> bus.group != latest.group), Stream.of(latest))
                 .toList();
-        long[] encoded = Words.of(CODEC.encode(new Stored(all), 1));
+        long[] encoded = Words.of(CODEC.encode(new Stored(all), format));
         words.grow(encoded.length);
         for (int at = 0; at < encoded.length; at++) {
             words.set(at, encoded[at]);
         }
     }
 
-    private Stream<OmsCall.KeepConsumers> buses() {
+    private Stream<Bus> buses() {
         return words.length() == 0 ? Stream.empty() : CODEC.decode(Words.read(words::get)).buses().stream();
     }
 }

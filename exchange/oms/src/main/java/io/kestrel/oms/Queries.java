@@ -70,7 +70,7 @@ final class Queries {
                             state.notebooks.writersLastRequest(get.account()))
                     : unknown(get.account());
         } else if (query instanceof OmsCall.GetConsumers get) {
-            return new OmsReply.Consumers(state.busConsumers.of(get.busGroup()));
+            return new OmsReply.Consumers(state.busConsumers.of(get.busGroup()), state.venue.hasRules5());
         } else if (query instanceof OmsCall.GetCapacities) {
             return new Occupancy(state).describe(treasury.recordBytes());
         } else if (query instanceof OmsCall.GetAccounts get) {

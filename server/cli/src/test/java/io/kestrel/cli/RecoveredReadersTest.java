@@ -107,7 +107,8 @@ class RecoveredReadersTest {
             assertThat(Await.until(
                             TestCluster.PATIENCE,
                             () -> !oms.query(new OmsCall.GetConsumers(1), OmsReply.Consumers.class)
-                                    .consumers()
+                                    .list()
+                                    .entries()
                                     .isEmpty()))
                     .isTrue();
         }

@@ -1,10 +1,11 @@
 package io.kestrel.node;
 
+import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
+import io.kestrel.protocol.ConsumerList.Entry;
 import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsCall.NamedConsumer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.replication.Lag;
 import io.kestrel.replication.ReplicaView;
@@ -43,7 +44,7 @@ final class ConsumerCopy {
     private @Nullable Caller oms;
 
     /** What order management is known to hold. */
-    private @Nullable List<NamedConsumer> copied;
+    private @Nullable List<Entry> copied;
 
     /** The streams and names that are registered both here and there. */
     private Set<List<String>> assured = new HashSet<>();
@@ -158,7 +159,7 @@ final class ConsumerCopy {
 
     private void onVenue(Caller caller, OmsReply reply, long number) {
         if (reply instanceof OmsReply.Venue venue) {
-            unsupported = venue.rulesVersion() < OmsCall.KeepConsumers.RULES;
+            unsupported = venue.rulesVersion() < BusCall.Recall.RULES;
             recalled |= unsupported;
             if (unsupported) {
                 comparedNumber = number;
@@ -174,10 +175,10 @@ final class ConsumerCopy {
         if (!(reply instanceof OmsReply.Consumers copy) || !(recalled || hasAppliedEarlierTerms())) {
             return;
         }
-        List<BusCall> missed = recalled ? List.of() : ConsumerList.missedBy(host.machine(), copy.consumers());
+        List<BusCall> missed = recalled ? List.of() : ((BusMachine) host.machine()).missedUnderRules4(copy.list());
         if (missed.isEmpty()) {
             recalled = true;
-            copied = copy.consumers();
+            copied = copy.list().entries();
             comparedNumber = NONE;
         }
         for (BusCall call : missed) {
@@ -194,7 +195,7 @@ final class ConsumerCopy {
 
     /** A leader that has been deposed must not overwrite its successor's copy. */
     private void keep(Caller caller) {
-        List<NamedConsumer> own = ConsumerList.of(host.machine());
+        List<Entry> own = ((BusMachine) host.machine()).list().entries();
         long number = replies.lastNumber();
         comparedNumber = number;
         if (own.equals(copied)) {
@@ -205,18 +206,24 @@ final class ConsumerCopy {
         proposer.confirm(() -> {
             confirming = false;
             copied = null;
-            ask(caller, new OmsCall.KeepConsumers(busGroup, own), reply -> {
-                if (reply instanceof OmsReply.Done) {
-                    onCopied(own, number);
-                }
-            });
+            ask(
+                    caller,
+                    new OmsCall.KeepConsumers(busGroup, new io.kestrel.protocol.ConsumerList(own, 0, 0), 0),
+                    reply -> {
+                        if (reply instanceof OmsReply.Done) {
+                            onCopied(own, number);
+                        }
+                    });
         });
     }
 
-    private void onCopied(List<NamedConsumer> own, long number) {
+    private void onCopied(List<Entry> own, long number) {
         copied = own;
         if (number == replies.lastNumber()) {
-            assured = ConsumerList.living(own).keySet();
+            assured = new HashSet<>(own.stream()
+                    .filter(entry -> !entry.retired())
+                    .map(entry -> List.of(entry.stream(), entry.name()))
+                    .toList());
         }
         replies.releaseThrough(number);
     }

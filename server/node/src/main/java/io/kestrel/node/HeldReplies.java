@@ -12,7 +12,11 @@ import java.util.function.Consumer;
 /** A bus's replies that wait for a second copy of what they confirm, or until the bus can no longer lose it with its tail. */
 final class HeldReplies {
     /** Less than a consumer waits, so that it learns the cause. */
-    private static final long LONGEST_NS = 20_000_000_000L;
+    static final long LONGEST_NS = 20_000_000_000L;
+
+    private static final BusCall.Cursors UNCONFIRMED = BusCall.Cursors.failed(
+            "the bus has done this, but cannot confirm it until oms-1 has a copy or trim_margin_ms has passed;"
+                    + " oms-1 does not answer. It is safe to repeat");
 
     private record Held(
             long number,
@@ -38,7 +42,12 @@ final class HeldReplies {
         this.marginNs = marginNs;
     }
 
+    /** A refusal is sent at once. */
     void hold(Session session, BusCall call, BusCall.Cursors answer, Consumer<BusCall.Cursors> reply) {
+        if (!answer.error().isEmpty()) {
+            reply.accept(answer);
+            return;
+        }
         long nowNs = platform.nanoTime();
         List<BusCall.Cursor> cursor = answer.consumers().stream()
                 .filter(each -> each.consumer().equals(call.consumer()))
@@ -72,7 +81,7 @@ final class HeldReplies {
         long nowNs = platform.nanoTime();
         List<Held> due = held.stream().filter(each -> isDue(each, nowNs)).toList();
         held.removeIf(each -> isDue(each, nowNs));
-        due.forEach(each -> each.reply.accept(nowNs - each.safeNs >= 0 ? each.answer : unconfirmed(each.answer)));
+        due.forEach(each -> each.reply.accept(nowNs - each.safeNs >= 0 ? each.answer : UNCONFIRMED));
     }
 
     void forget(Session session) {
@@ -86,15 +95,5 @@ final class HeldReplies {
 
     private static boolean isDue(Held reply, long nowNs) {
         return nowNs - reply.safeNs >= 0 || nowNs - reply.endNs >= 0;
-    }
-
-    private static BusCall.Cursors unconfirmed(BusCall.Cursors answer) {
-        return new BusCall.Cursors(
-                "the bus has done this, but cannot confirm it until oms-1 has a copy or trim_margin_ms has passed;"
-                        + " oms-1 does not answer. It is safe to repeat",
-                answer.trimmed(),
-                answer.tail(),
-                answer.consumers(),
-                answer.nextNumber());
     }
 }

@@ -65,8 +65,9 @@ final class Recorder implements AutoCloseable {
         for (Feed feed : feeds.values()) {
             registered.add(feed.stream);
             // Nothing has traded, so the tail is the stream's start, which a restore may have moved.
-            Position start = bus.call(new BusCall.Register(feed.stream, CONSUMER), Load.PATIENCE)
-                    .tail();
+            BusCall.Cursors held = bus.call(new BusCall.Register(feed.stream, CONSUMER), Load.PATIENCE);
+            Position start = held.tail();
+            feed.registration = held.registrationOf(CONSUMER);
             feed.startId = start.id();
             feed.lastId = start.id();
             startThread("record-" + feed.stream, () -> feed.read(start));
@@ -118,7 +119,7 @@ final class Recorder implements AutoCloseable {
         while (running) {
             for (Feed feed : feeds.values()) {
                 try {
-                    bus.call(new BusCall.Commit(feed.stream, CONSUMER, feed.lastId), COMMIT_EVERY);
+                    bus.call(new BusCall.Commit(feed.stream, CONSUMER, feed.lastId, feed.registration), COMMIT_EVERY);
                 } catch (KestrelException busIsAway) {
                     // The next round commits a later ID.
                 }
@@ -149,6 +150,7 @@ final class Recorder implements AutoCloseable {
         private final Trade trade = new Trade();
         private final long[] row = new long[Math.max(ResultRow.COLUMNS.size(), TradeRow.COLUMNS.size())];
         private long startId;
+        private long registration;
         private volatile long lastId;
 
         Feed(String stream, Table table) {

@@ -1,0 +1,245 @@
+package io.kestrel.simulator.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.bus.BusMachine;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.BusCall.Cursor;
+import io.kestrel.protocol.ConsumerList;
+import io.kestrel.stream.MemoryOutbox;
+import io.kestrel.testkit.KnownBug;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a bus's state machine makes of the lists of consumers that order management gives it. */
+class ConsumerListTest {
+    private static final String STREAM = "trades-1";
+    private static final BusCall.Registration REGISTER = new BusCall.Register(STREAM, "risk");
+    private static final BusCall.Registration RETIRE = new BusCall.Retire(STREAM, "risk");
+
+    @Test
+    void aFormerHoldersCommitIsRefused() {
+        Bus bus = new Bus(5);
+        long former = bus.describe().registrationOf("risk");
+        bus.reuseTheName();
+
+        assertThat(bus.commit(8, former)).contains("since this consumer was opened");
+        assertThat(bus.commit(8, 0)).contains("must be upgraded");
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 0));
+        assertThat(bus.commit(3, bus.describe().registrationOf("risk"))).isEmpty();
+    }
+
+    @Test
+    void aConsumerThatWasOpenedBeforeTheUpgradeCommitsUntilItsNameIsRetired() {
+        Bus bus = new Bus(4).upgrade();
+        bus.change(REGISTER);
+        assertThat(bus.commit(9, 0)).isEmpty();
+
+        bus.reuseTheName();
+        assertThat(bus.commit(10, 0)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aNewHolderInheritsNoCursorHoweverManyRetirementsALostTailHad(int rules) {
+        Bus lost = new Bus(rules).reuseTheName();
+        lost.retireOthers(100);
+        Bus bus = new Bus(rules);
+
+        bus.catchUp(lost.machine.list());
+
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 0));
+    }
+
+    @Test
+    void norDoesItIfTheTailAlsoHadTheUpgrade() {
+        Bus bus = new Bus(4);
+        bus.machine.startRules(5, 0);
+
+        bus.catchUp(new Bus(4).reuseTheName().upgrade().machine.list());
+
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 0));
+    }
+
+    @Test
+    void aListThatComesAgainOrLateChangesNothingAlsoAfterASnapshot() throws IOException {
+        Bus bus = new Bus(5);
+        ConsumerList earlier = bus.machine.list();
+        ConsumerList later = bus.reuseTheName().machine.list();
+        bus.commit(3, bus.describe().registrationOf("risk"));
+        BusCall.Cursors before = bus.describe();
+        bus.restore();
+
+        bus.catchUp(later);
+        bus.catchUp(earlier);
+
+        assertThat(bus.describe()).isEqualTo(before);
+    }
+
+    /** The entries and the copy are those of a leader of 0.4.0 that recalled twice. */
+    @Test
+    void aRegistrationThatWasStoredAsBothEndedAndLivingLives() {
+        Bus bus = new Bus(4);
+        for (int repeat = 0; repeat < 2; repeat++) {
+            bus.apply(RETIRE);
+            bus.apply(new BusCall.Recall(STREAM, "risk", 0, 5_000));
+        }
+        var living = new ConsumerList.Entry(STREAM, "risk", 3, 5_000, false);
+        var ended = new ConsumerList.Entry(STREAM, "risk", 0, 5_000, true);
+
+        bus.catchUp(new ConsumerList(List.of(ended, living), 0, 0));
+
+        assertThat(bus.machine.list().entries()).contains(living).doesNotContain(ended);
+        assertThat(bus.upgrade().cursors()).containsExactly(new Cursor("risk", 3));
+    }
+
+    @Test
+    void aLateCopyNeitherRetiresNorRevivesAConsumer() {
+        Bus bus = new Bus(5);
+        BusCall.Registration oldRetire = RETIRE.after(bus.describe());
+        BusCall.Registration oldRegister = REGISTER.after(bus.describe());
+        bus.change(oldRegister);
+        bus.retireOthers(100);
+        assertThat(bus.machine.objection(oldRetire)).contains("risk has been registered since");
+
+        bus.change(RETIRE);
+        assertThat(bus.machine.objection(oldRegister)).contains("risk has been retired since");
+        bus.retireOthers(ConsumerList.RETIRED_KEPT);
+        assertThat(bus.machine.objection(oldRegister)).contains("too many consumers have changed");
+        assertThat(bus.machine.objection(REGISTER.after(bus.describe()))).isEmpty();
+    }
+
+    @Test
+    void norDoesOneThatWasSentBeforeTheUpgrade() {
+        Bus bus = new Bus(4);
+        BusCall.Registration overtaken = RETIRE.after(bus.describe());
+        BusCall.Registration timely = RETIRE.after(bus.reuseTheName().describe());
+        bus.upgrade();
+
+        assertThat(bus.machine.objection(overtaken)).contains("risk has been registered since");
+        assertThat(bus.machine.objection(timely)).isEmpty();
+    }
+
+    @Test
+    void aListHoldsNoMoreThanTheBusHasRoomFor() {
+        Bus bus = new Bus(5);
+        for (int i = 1; i < 256; i++) {
+            bus.change(new BusCall.Register(STREAM, "reader-" + i));
+            bus.change(new BusCall.Register("awaited-" + i % 16, "greedy"));
+        }
+
+        assertThat(bus.machine.objection(new BusCall.Register(STREAM, "more"))).contains("at most 256");
+        assertThat(bus.machine.objection(new BusCall.Register(STREAM, "ledger-2")))
+                .isEmpty();
+        assertThat(bus.machine.objection(new BusCall.Register("more", "greedy")))
+                .contains("at most 16");
+    }
+
+    @Test
+    void aCopyThatWasOutdatedUnderEarlierRulesGivesNoCursorToTheNextHolder() {
+        Bus bus = new Bus(2);
+        ConsumerList copy = bus.machine.list();
+        bus.reuseTheName().machine.startRules(4, 0);
+
+        bus.catchUp(copy);
+
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 0));
+    }
+
+    @Test
+    void aCopyThatWasOutdatedUnderEarlierRulesUndoesNoRetirement() {
+        Bus bus = new Bus(2);
+        ConsumerList copy = bus.machine.list();
+        bus.change(RETIRE);
+
+        bus.catchUp(copy);
+
+        KnownBug.expectFailure("R32", () -> assertThat(bus.cursors()).isEmpty());
+    }
+
+    /** It has ten messages, of which risk has committed eight. */
+    private static final class Bus {
+        private final MemoryOutbox trades = new MemoryOutbox();
+        BusMachine machine = new BusMachine(name -> trades);
+        private long timeMs = 1_000;
+
+        Bus(int rules) {
+            machine.startRules(rules, 0);
+            if (rules == 5) {
+                upgrade();
+            }
+            change(REGISTER);
+            for (int id = 1; id <= 10; id++) {
+                trades.begin().u8(1);
+                trades.end();
+            }
+            assertThat(commit(8, describe().registrationOf("risk"))).isEmpty();
+        }
+
+        Bus upgrade() {
+            machine.startRules(5, 0);
+            catchUp(machine.list().first(timeMs));
+            return this;
+        }
+
+        Bus reuseTheName() {
+            change(RETIRE);
+            change(REGISTER);
+            return this;
+        }
+
+        void retireOthers(int count) {
+            for (int other = 0; other < count; other++) {
+                change(new BusCall.Register(STREAM, "other-" + other));
+                change(new BusCall.Retire(STREAM, "other-" + other));
+            }
+        }
+
+        void change(BusCall.Registration change) {
+            if (machine.hasAdopted()) {
+                assertThat(machine.objection(change)).isEmpty();
+                catchUp(machine.list().after(change, timeMs, timeMs));
+            } else {
+                assertThat(apply(change)).isEmpty();
+            }
+        }
+
+        void catchUp(ConsumerList list) {
+            if (list.version() > 0) {
+                apply(new BusCall.Adopt(STREAM, list));
+            } else {
+                machine.missedUnderRules4(list).forEach(this::apply);
+            }
+        }
+
+        String commit(long id, long registration) {
+            return apply(new BusCall.Commit(STREAM, "risk", id, registration));
+        }
+
+        String apply(BusCall call) {
+            return BusCall.Cursors.CODEC
+                    .decode(machine.onCommand(BusCall.CODEC.encode(call), timeMs++))
+                    .error();
+        }
+
+        List<Cursor> cursors() {
+            return describe().consumers();
+        }
+
+        BusCall.Cursors describe() {
+            return BusCall.Cursors.CODEC.decode(machine.onQuery(BusCall.CODEC.encode(new BusCall.Describe(STREAM))));
+        }
+
+        void restore() throws IOException {
+            ByteBuffer bytes = ByteBuffer.allocate(1 << 16);
+            assertThat(machine.image().writeTo(bytes)).isFalse();
+            machine = new BusMachine(name -> trades);
+            machine.restore(new ByteArrayInputStream(bytes.array(), 0, bytes.position()));
+        }
+    }
+}
