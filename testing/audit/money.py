@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 from itertools import product
 
 from checks import numbered, require, require_same
-from record import Answer, Execution, Stamp
+from record import Answer, Execution
 from venue import ASSETS, LISTINGS, decimal
 
 # A leader reads its clock once for many entries, and may be frozen between the reading and an entry.
@@ -127,8 +127,7 @@ def one_time_and_id(checks):
     record, count = checks.record, 0
     for account, trading in record.accounts.items():
         require_same(f"stamps of account {account}", [report.stamp for report in numbered(trading.reports)],
-                     [Stamp() if trading.protocol == "binary version 1" else report.stamp
-                      for report in trading.replayed])
+                     [report.stamp for report in trading.replayed])
         executions = numbered(trading.replayed, Execution)
         count += len(executions)
         for group in range(1, record.layout.groups + 1):

@@ -16,7 +16,7 @@ from treasurer import Treasurer
 from venue import ASSETS, LISTINGS
 
 ACCOUNTS = range(1, 9)
-PROTOCOLS = {3: "websocket", 4: "websocket", 5: "fix", 6: "fix", 7: "binary version 1"}
+PROTOCOLS = {3: "websocket", 4: "websocket", 5: "fix", 6: "fix"}
 SUBSCRIBER = 12
 RICH, POOR = 10**18, {0: 10**6, 1: 5 * 10**5, 2: 5 * 10**7}
 # In election timeouts, which a new cluster fits to its machine.

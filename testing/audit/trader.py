@@ -14,7 +14,7 @@ from venue import EVERY, TRADED, UNLISTED
 RESEND_WINDOW = 64
 UNAFFORDABLE = 10**15
 MAX_UNANSWERED = 2000
-PROTOCOLS = {"binary": wire.Connection, "binary version 1": wire.FirstVersion, "websocket": websocket.Connection}
+PROTOCOLS = {"binary": wire.Connection, "websocket": websocket.Connection}
 INVALID = ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": UNLISTED})
 EXTREME = ({"buy": False, "price": 2**63 - 1}, {"buy": False, "price": 2**63 - 2, "quantity": 2**33},
            {"buy": False, "price": 2**32 + 1000}, {"buy": False, "price": 1}, {"buy": True, "price": 2**40},
@@ -113,10 +113,9 @@ class Trader(threading.Thread):
 
     def _create(self):
         draw, requests = self.random, self.record.requests
-        modern = self.record.protocol != "binary version 1"
-        action = draw.choices(wire.ACTIONS, (60, 20, 7, 10, 1, 20 * modern))[0] if requests else "new"
+        action = draw.choices(wire.ACTIONS, (60, 20, 7, 10, 1, 20))[0] if requests else "new"
         request = self._draw_order(action, draw.choice(TRADED))
-        if action == "cancel_all" and modern and not self.awaits_sweep and draw.random() < 0.4:
+        if action == "cancel_all" and not self.awaits_sweep and draw.random() < 0.4:
             request = request._replace(instrument=EVERY)
         if action in ("cancel", "reduce", "replace", "amend"):
             target = draw.choice(requests[-draw.choice((6, 40)):])
@@ -180,7 +179,7 @@ class Trader(threading.Thread):
 
     def _maybe_park(self, fill):
         """Moves an order that has traded as far from its average as an amend may, or one tick farther."""
-        if self.trading and self.record.protocol != "binary version 1" and self.random.random() < 0.02:
+        if self.trading and self.random.random() < 0.02:
             total = fill.open + fill.filled
             self.orders.append(Request(self.account, 0, "amend", fill.instrument, quantity=total, target=fill.request,
                                        price=(2**63 - 1) // total + self.random.randint(0, 1)))

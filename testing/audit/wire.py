@@ -109,14 +109,14 @@ def decode_reports(frame):
 
 class Connection(Link):
     """An authenticated connection to a gateway. It sends heartbeats while it is being read."""
-    PORT, VERSION = "port", 2
+    PORT = "port"
 
     def __init__(self, address, authority, key, heartbeat_s=HEARTBEAT_S):
         super().__init__(address, authority, heartbeat_s)
         self.beating = False
         self.reports_at_logon = None
         name, secret = key.rsplit(":", 1)
-        hello = b"KSTL" + bytes([self.VERSION] * 2) + os.urandom(16) + name.encode()
+        hello = b"KSTL\2\2" + os.urandom(16) + name.encode()
         challenge = self._exchange(hello)
 
         def proof(kind):
@@ -175,8 +175,3 @@ class Connection(Link):
         while (reply := self.receive(0.1)) is None:
             pass
         return reply
-
-
-class FirstVersion(Connection):
-    """A client that was written for 0.1.0."""
-    VERSION = 1

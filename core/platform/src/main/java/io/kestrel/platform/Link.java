@@ -9,6 +9,10 @@ public interface Link {
     /** The newest version of the protocols that links carry. */
     int VERSION = 2;
 
+    /** What a process that is too old to be served is told. */
+    String UPGRADE_STEP =
+            "Use this release's commands and client library, and upgrade such a cluster with all its nodes stopped";
+
     /** Copies a frame into the send queue. Does nothing on a link that is not open. */
     void send(DirectBuffer frame, int offset, int length);
 
@@ -44,11 +48,6 @@ public interface Link {
 
     /** Whose key opened this link. */
     Identity identity();
-
-    /** The newest version that both ends speak, known once the link is open. A peer of version 1 rejects later fields. */
-    default int version() {
-        return VERSION;
-    }
 
     /**
      * Has the link close at the instant at which this process is killed, or stopped by a signal, which is well before its

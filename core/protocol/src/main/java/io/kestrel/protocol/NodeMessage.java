@@ -208,10 +208,7 @@ public sealed interface NodeMessage {
      * The answer is {@link Rejected} while a snapshot is being written, and the hold is renewed all the same.
      */
     @Tag(110)
-    record HoldSnapshots(long call) implements Control {
-        /** A release that knows this version of the rules knows this message. */
-        public static final int SINCE_RULES = 3;
-    }
+    record HoldSnapshots(long call) implements Control {}
 
     /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
     @Tag(53)
@@ -223,10 +220,7 @@ public sealed interface NodeMessage {
 
     /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
     @Tag(118)
-    record KeepRevoked(long call, List<Identity> keys) implements Upkeep {
-        /** A release that knows this version of the rules knows this message. */
-        public static final int SINCE_RULES = 3;
-    }
+    record KeepRevoked(long call, List<Identity> keys) implements Upkeep {}
 
     /** Has this group's nodes refuse a read, publish or admin key from now on. Answered once committed. */
     @Tag(54)

@@ -10,7 +10,7 @@ import java.util.List;
  * @param digest a checksum of state and output at {@code appliedIndex}, or {@link #NO_DIGEST}
  * @param alarms what an operator must see to in the group's state, although the node works
  * @param keepingUp from a leader: itself, and the admitted followers that are live and have nearly all of the log. Empty
- *     from any other node, and from one of release 0.3.0 or older
+ *     from any other node
  */
 public record NodeStatus(
         String name,

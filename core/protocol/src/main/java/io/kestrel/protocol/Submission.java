@@ -53,6 +53,9 @@ public final class Submission {
     /** How long before this was written the client may have sent its logon, or zero. */
     public long ageMs;
 
+    /** Whether a login is from a gateway of an {@link OldRelease}. */
+    public boolean ofOldRelease;
+
     /** A request of a session, which is at least 1. It does nothing unless that is the account's live session. */
     public static void request(Writer batch, long session, Request request) {
         request.write(batch.beginMessage().varint(session));
@@ -137,6 +140,7 @@ public final class Submission {
                 gateway = in.varint();
                 options = in.u8();
                 lastReport = in.varint();
+                ofOldRelease = in.remaining() == 0;
                 nextReportId = in.remaining() > 0 ? in.varint() : 0;
                 streamId = in.remaining() > 0 ? in.varint() : 0;
                 ageMs = in.remaining() > 0 ? in.varint() : 0;

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Writer;
 import java.time.Duration;
@@ -247,7 +248,10 @@ public final class NodeConnection {
         public void onFrame(Link from, DirectBuffer frame) {
             NodeMessage message = NodeMessage.CODEC.decode(frame);
             Exchange<?> exchange = exchanges.get(numberOf(message));
-            if (exchange != null) {
+            if (isOfOldReplica(message, frame)) {
+                failAll(OldRelease.refusal(node.name()));
+                from.close();
+            } else if (exchange != null) {
                 exchange.onMessage(message);
             } else if (message instanceof NodeMessage.Rejected rejected
                     && rejected.call() == NodeMessage.Rejected.WHOLE_LINK) {
@@ -258,6 +262,13 @@ public final class NodeConnection {
         @Override
         public void onClose(Link closed, String cause) {
             failAll(cause);
+        }
+
+        /** A gateway or ledger has no members, and in 0.4.0 its status still ended where 0.3.0's did. */
+        private boolean isOfOldReplica(NodeMessage message, DirectBuffer frame) {
+            return message instanceof NodeMessage.Status answer
+                    && !answer.status().members().isEmpty()
+                    && OldRelease.sent(NodeMessage.CODEC, message, frame);
         }
 
         private long numberOf(NodeMessage message) {

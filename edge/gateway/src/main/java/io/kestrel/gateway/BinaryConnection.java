@@ -11,9 +11,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.CloseCause;
-import io.kestrel.protocol.FirstVersion;
 import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
@@ -27,9 +25,9 @@ final class BinaryConnection implements TraderPort {
     private static final long REASSURE_NS = 250_000_000;
 
     /** Buffers that the connections of a loop share, so that they stay in the cache. */
-    record Scratch(Reader in, Writer out, Request request, Reader rewritten, Report report) {
+    record Scratch(Reader in, Writer out, Request request) {
         Scratch() {
-            this(new Reader(), new Writer(), new Request(), new Reader(), new Report());
+            this(new Reader(), new Writer(), new Request());
         }
     }
 
@@ -37,7 +35,6 @@ final class BinaryConnection implements TraderPort {
     private final Sessions sessions;
     private final Scratch scratch;
     private final Link link;
-    private final int version;
     private final long openedNs;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
@@ -51,7 +48,6 @@ final class BinaryConnection implements TraderPort {
         this.sessions = sessions;
         this.scratch = scratch;
         this.link = link;
-        this.version = link.version();
         this.openedNs = platform.nanoTime() - link.openingNs();
         sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
             if (session == null) {
@@ -100,20 +96,14 @@ final class BinaryConnection implements TraderPort {
     }
 
     private Writer frameOf(long streamId, Reader report) {
-        Writer frame = reportsFrame(streamId);
-        if (version > 1) {
-            frame.u8(report.remaining()).bytes(report.buffer(), report.position(), report.remaining());
-        } else {
-            Reader copy = scratch.rewritten.wrap(report.buffer(), report.position(), report.remaining());
-            FirstVersion.of(scratch.report.read(copy)).write(frame.beginMessage());
-            frame.endMessage();
-        }
-        return frame;
+        return reportsFrame(streamId)
+                .u8(report.remaining())
+                .bytes(report.buffer(), report.position(), report.remaining());
     }
 
     @Override
     public void send(TraderMessage message) {
-        send(TraderMessage.CODEC.write(message, scratch.out.clear(), version));
+        send(TraderMessage.CODEC.write(message, scratch.out.clear()));
     }
 
     @Override
@@ -183,9 +173,7 @@ final class BinaryConnection implements TraderPort {
         }
         TraderMessage message = TraderMessage.CODEC.decode(frame);
         if (message instanceof TraderMessage.Query query) {
-            as.query(
-                    query.query(),
-                    reply -> send(new TraderMessage.Reply(query.call(), version > 1 ? reply : FirstVersion.of(reply))));
+            as.query(query.query(), reply -> send(new TraderMessage.Reply(query.call(), reply)));
         } else if (message instanceof TraderMessage.Probe) {
             beat(as);
             as.onWaste();

@@ -107,7 +107,7 @@ public final class Gateway {
                 throw new MalformedException("a key may ask a gateway for its status 1,000 times a second");
             }
             allowance.spend(nowNs, STATUS_NS);
-            link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status()), link.version()));
+            link.send(NodeMessage.CODEC.encode(new NodeMessage.Status(status())));
         }
 
         @Override

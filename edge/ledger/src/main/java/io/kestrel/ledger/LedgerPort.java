@@ -151,7 +151,7 @@ final class LedgerPort implements Link.Listener {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
             link.close();
         } else {
-            link.send(NodeMessage.CODEC.encode(message, link.version()));
+            link.send(NodeMessage.CODEC.encode(message));
         }
     }
 

@@ -13,13 +13,9 @@ import io.kestrel.client.TraderOptions;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
-import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Trade;
-import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -31,12 +27,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
-import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The Java client and the manual's examples on a running cluster, and a client of the first version beside them. */
+/** The Java client and the manual's examples on a running cluster. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JavaClientTest extends SharedVenue {
     /** By an example's heading: the last line that is waited for. Any other example has only to end. */
@@ -125,50 +120,6 @@ class JavaClientTest extends SharedVenue {
             assertThat(maker.cancelAll().join().isAccepted()).isTrue();
             venue.awaitNoOrders(5);
             assertThat(maker.assets().join()).isNotEmpty();
-        }
-    }
-
-    @Test
-    void aTraderOfTheFirstVersionIsSentNothingThatCameLater() throws Exception {
-        try (Trader trader = venue.trader(7)) {
-            trader.amend(3, trader.buy(3, 5, 10, GTC).join().request(), 6, 8).join();
-        }
-        try (var link = new FirstVersionLink(venue.gateways().get(0), venue.cluster.tradeKey(7))) {
-            link.send(TraderMessage.CODEC.encode(new TraderMessage.Logon(1, 1, true, true, 0, 0, false, 60_000)));
-            List<String> heard = new ArrayList<>();
-            while (heard.size() < 3) {
-                DirectBuffer frame = link.receive();
-                Reader in = new Reader().wrap(frame);
-                if (in.u8() != TraderMessage.REPORTS) {
-                    FirstVersionLink.decode(TraderMessage.CODEC, frame);
-                    continue;
-                }
-                in.varint();
-                for (Reader message = new Reader(); in.nextMessage(message); ) {
-                    Report report = new Report().read(message);
-                    assertThat(report.timeMs).isZero();
-                    heard.add(report.kind + " " + report.orderPrice + " " + report.open);
-                }
-            }
-            assertThat(heard).containsExactly("ACCEPTED 0 0", "ACCEPTED 0 0", "REDUCED 6 8");
-            assertThat(link.ask(TraderMessage.CODEC, new TraderMessage.Query(1, new OmsCall.GetInstruments(0))))
-                    .isInstanceOf(TraderMessage.Reply.class);
-        }
-    }
-
-    @Test
-    void soIsAnOperatorsClient() throws Exception {
-        var leader = venue.cluster.config().node(venue.processes.leaderOf("oms-1"));
-        try (var link = new FirstVersionLink(leader.address(), venue.cluster.adminKey())) {
-            assertThat(link.ask(NodeMessage.CODEC, new NodeMessage.GetStatus())).isInstanceOf(NodeMessage.Status.class);
-            for (OmsCall query :
-                    List.of(new OmsCall.GetVenue(), new OmsCall.GetInstruments(0), new OmsCall.GetAccounts(0))) {
-                NodeMessage reply =
-                        link.ask(NodeMessage.CODEC, new NodeMessage.Call(1, true, OmsCall.CODEC.encode(query, 1)));
-
-                assertThat(FirstVersionLink.decode(OmsReply.CODEC, ((NodeMessage.Reply) reply).body()))
-                        .isNotInstanceOf(OmsReply.Failed.class);
-            }
         }
     }
 

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.operations.Cluster;
 import io.kestrel.testkit.Checkout;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,30 +31,43 @@ final class PreviousRelease {
     PreviousRelease(String version) throws IOException {
         commit = requireNonNull(COMMITS.get(version));
         home = Path.of("target", commit).toAbsolutePath();
-        if (!Files.exists(home)) {
-            assumeTrue(
-                    Files.exists(Checkout.file(".git")),
-                    "an earlier release is built from git's history, and there is none");
-            Path unpacked = Files.createTempDirectory(Files.createDirectories(Path.of("target")), "release-")
-                    .toAbsolutePath();
-            String archive = unpacked.resolve("sources.tar").toString();
-            Run export = Run.of(List.of(
-                    Programs.find("git").toString(), "-C", Checkout.ROOT.toString(), "archive", "-o", archive, commit));
-            assumeTrue(
-                    export.exit() == 0 || System.getenv("CI") != null,
-                    "git cannot export " + commit + "; try git fetch --unshallow. " + export.err());
-            export.lines();
-            Run.of(List.of("tar", "-xf", archive, "-C", unpacked.toString())).lines();
-            Files.move(unpacked, home);
+        Files.createDirectories(Path.of("target"));
+        // Tests in other processes may want the same release. Closing the channel ends the lock.
+        try (FileChannel turn =
+                FileChannel.open(Path.of(home + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            turn.lock();
+            if (!Files.exists(home)) {
+                unpack();
+            }
         }
     }
 
+    private void unpack() throws IOException {
+        assumeTrue(
+                Files.exists(Checkout.file(".git")),
+                "an earlier release is built from git's history, and there is none");
+        Path unpacked = Files.createTempDirectory(Path.of("target"), "release-").toAbsolutePath();
+        String archive = unpacked.resolve("sources.tar").toString();
+        Run export = Run.of(List.of(
+                Programs.find("git").toString(), "-C", Checkout.ROOT.toString(), "archive", "-o", archive, commit));
+        assumeTrue(
+                export.exit() == 0 || System.getenv("CI") != null,
+                "git cannot export " + commit + "; try git fetch --unshallow. " + export.err());
+        export.lines();
+        Run.of(List.of("tar", "-xf", archive, "-C", unpacked.toString())).lines();
+        Files.move(unpacked, home);
+    }
+
     /** Runs that release's command, whose nodes are then of that release too. */
-    List<String> ok(TestCluster local, String command) {
+    Run run(TestCluster local, String command) {
         List<String> line = new ArrayList<>(List.of(home.resolve("kestrel").toString()));
         line.addAll(List.of(command.split(" ", -1)));
         line.addAll(List.of("--config", Cluster.fileIn(local.dir()).toString()));
-        return Run.of(line).lines();
+        return Run.of(line);
+    }
+
+    List<String> ok(TestCluster local, String command) {
+        return run(local, command).lines();
     }
 
     boolean runsIn(long pid) {

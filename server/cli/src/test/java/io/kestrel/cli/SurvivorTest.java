@@ -178,7 +178,7 @@ class SurvivorTest {
         }
 
         private static void send(Link link, NodeMessage message) {
-            link.send(NodeMessage.CODEC.encode(message, link.version()));
+            link.send(NodeMessage.CODEC.encode(message));
         }
     }
 }

@@ -32,6 +32,7 @@ final class Port implements Link.Listener {
     private final Inbox peers;
     private final Revocations revocations;
     private final Shares shares;
+    private final OldCallers oldCallers;
     private final Listener listener;
     private final Writer out = new Writer();
     private final Map<Link, Session> sessions = new LinkedHashMap<>();
@@ -41,6 +42,7 @@ final class Port implements Link.Listener {
         this.peers = peers;
         this.revocations = revocations;
         this.shares = new Shares(platform, host::appliedIndex);
+        this.oldCallers = new OldCallers(host);
         this.listener = listener;
     }
 
@@ -97,6 +99,9 @@ final class Port implements Link.Listener {
             return;
         }
         NodeMessage message = NodeMessage.CODEC.decode(frame);
+        if (oldCallers.refuses(session, message, frame)) {
+            return;
+        }
         if (session.scope() == Scope.NODE || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
         } else if (!revocations.isAlone()) {

@@ -7,9 +7,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
-import io.kestrel.protocol.FirstVersion;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Receipt;
@@ -231,14 +229,7 @@ final class Requests {
         }
     }
 
-    /** A machine answers in the newest version. Matching's replies are the same in all. */
-    private void reply(Session session, long call, DirectBuffer body) {
-        boolean first = session.link.version() == 1;
-        if (first && kind.equals("oms")) {
-            body = OmsReply.CODEC.encode(FirstVersion.of(OmsReply.CODEC.decode(body)), 1);
-        } else if (first && kind.equals("bus")) {
-            body = BusCall.Cursors.CODEC.encode(BusCall.Cursors.CODEC.decode(body), 1);
-        }
+    private static void reply(Session session, long call, DirectBuffer body) {
         session.send(new NodeMessage.Reply(call, body));
     }
 

@@ -86,9 +86,7 @@ final class Session {
             // A cause may quote what the caller sent.
             message = new NodeMessage.Rejected(rejected.call(), rejected.cause().substring(0, MAX_CAUSE_CHARS) + "...");
         }
-        // Only a reader of version 1 rejects the fields that it does not know.
-        int version = link.version() == 1 ? 1 : Integer.MAX_VALUE;
-        link.send(NodeMessage.CODEC.write(message, out.clear(), version).view());
+        link.send(NodeMessage.CODEC.write(message, out.clear()).view());
         sentBytes += out.length();
         share.onSent(out.length());
     }

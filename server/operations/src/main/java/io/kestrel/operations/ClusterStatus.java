@@ -1,10 +1,12 @@
 package io.kestrel.operations;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -113,8 +115,8 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams, Li
     }
 
     /**
-     * The names of the {@link #members} that a commit could count on now. The leader must say so, unless it is of a release
-     * that does not, and so must the member itself.
+     * The names of the {@link #members} that a commit could count on now. The leader must say so,
+     * and so must the member itself.
      */
     public List<String> keepingUp(String group) {
         List<String> vouched =
@@ -123,7 +125,7 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams, Li
                 .filter(node -> node.isHealthy()
                         && members(group).contains(node.config().member()))
                 .map(NodeState::name)
-                .filter(name -> vouched.isEmpty() || vouched.contains(name))
+                .filter(vouched::contains)
                 .toList();
     }
 
@@ -133,6 +135,15 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams, Li
                                 .filter(other -> !other.equals(name))
                                 .count()
                 > members(group).size();
+    }
+
+    /** A node that starts on this release cannot go back, and those that still run an {@link OldRelease} would lose it. */
+    public void requireNoOldReleaseBeside(List<NodeConfig> starting) {
+        for (NodeState node : nodes) {
+            if (OldRelease.isRefusal(node.note()) && !starting.contains(node.config())) {
+                throw new KestrelException(node.note());
+            }
+        }
     }
 
     /** The newest generation that has published to any group, or 0. A guest's stream may claim any. */

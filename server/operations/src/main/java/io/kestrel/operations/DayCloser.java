@@ -5,7 +5,6 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.ledger.statement.DailyStatement;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import java.time.Duration;
@@ -37,7 +36,7 @@ public final class DayCloser implements DailyStatement.Closer {
         List<OmsReply.DaysClosed> ends = new ArrayList<>();
         try {
             for (OmsClient group : cluster.venue().groups()) {
-                ends.add(close(group.within(TIMEOUT)));
+                ends.add(group.within(TIMEOUT).closeDays(System.currentTimeMillis()));
             }
         } catch (KestrelException e) {
             return "oms-" + (ends.size() + 1) + " did not close it: " + e.getMessage();
@@ -53,14 +52,6 @@ public final class DayCloser implements DailyStatement.Closer {
             }
         }
         return "";
-    }
-
-    /** A leader of an earlier release would not understand the call. */
-    private static OmsReply.DaysClosed close(OmsClient group) {
-        if (group.venue().rulesVersion() < OmsCall.CloseDays.RULES) {
-            throw new KestrelException("that needs all its members to be upgraded");
-        }
-        return group.closeDays(System.currentTimeMillis());
     }
 
     /** No message has the ID at which a generation starts. */

@@ -14,7 +14,7 @@ import java.util.Optional;
 final class LedgerGuard {
     private static final Duration CATCH_UP = Duration.ofSeconds(15);
 
-    /** A ledger of 0.3.0 reads all its rows before it answers. */
+    /** Long, because a ledger that does not answer is taken to hold no rows. */
     private static final Duration ANSWER = Duration.ofMinutes(10);
 
     private final Cluster cluster;

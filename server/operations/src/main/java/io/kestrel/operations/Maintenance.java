@@ -208,6 +208,7 @@ public final class Maintenance {
         if (!Ports.isLocal(node)) {
             throw new IllegalArgumentException("run this on " + node.address().host() + ", the host of " + node.name());
         }
+        cluster.status().requireNoOldReleaseBeside(List.of(node));
         if (node.isReplica()) {
             requireMajorityWithout(node);
             if (leaderOf(node.group()).name().equals(node.name())) {

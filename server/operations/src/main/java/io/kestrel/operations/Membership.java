@@ -260,9 +260,7 @@ public final class Membership {
         progress.accept("waiting for " + joiner.name() + " to catch up");
         await(joiner.name(), "; it has not been made a member", () -> {
             NodeStatus leader = leaderOf(group);
-            // A leader of an older release names nobody as keeping up, and takes no invitation.
-            return leader.keepingUp().isEmpty()
-                    || leader.members().contains(joiner)
+            return leader.members().contains(joiner)
                     || (ask(group, leader, call -> new NodeMessage.Invite(call, joiner), INVITE)
                             && hasApplied(cluster.status().node(joiner.name()), committed)
                             && leader.keepingUp().contains(joiner.name()));

@@ -30,6 +30,7 @@ final class Startup {
     }
 
     ClusterStatus run() throws IOException {
+        cluster.status().requireNoOldReleaseBeside(List.of());
         for (NodeProcess process : cluster.localProcesses()) {
             if (!process.isRunning()) {
                 Ports.requireFree(process.node());

@@ -17,7 +17,6 @@ final class ClientHandshake implements Handshake {
     private final Tools tools;
     private final byte[] hello;
     private byte @Nullable [] welcome;
-    private int version;
 
     ClientHandshake(Key key, Tools tools) {
         this.key = key;
@@ -25,16 +24,11 @@ final class ClientHandshake implements Handshake {
         byte[] name = Keys.nameOf(key).getBytes(StandardCharsets.UTF_8);
         hello = ByteBuffer.allocate(Integer.BYTES + 2 + NONCE_BYTES + name.length)
                 .putInt(MAGIC)
-                .put((byte) Handshake.oldestVersion(key.identity().scope()))
+                .put((byte) OLDEST_VERSION)
                 .put((byte) Link.VERSION)
                 .put(tools.nonce())
                 .put(name)
                 .array();
-    }
-
-    @Override
-    public int version() {
-        return version;
     }
 
     @Override
@@ -63,8 +57,8 @@ final class ClientHandshake implements Handshake {
         if (challenge.length != 2 + NONCE_BYTES || challenge[0] != CHALLENGE) {
             throw new MalformedException("the server does not speak Kestrel's protocol");
         }
-        version = challenge[1];
-        if (version < Handshake.oldestVersion(key.identity().scope()) || version > Link.VERSION) {
+        int version = challenge[1];
+        if (version < OLDEST_VERSION || version > Link.VERSION) {
             throw new MalformedException("version: the server chose " + version + ", which was not offered");
         }
         byte[] secret = Keys.secretOf(key);

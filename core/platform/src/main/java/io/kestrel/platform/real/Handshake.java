@@ -1,7 +1,6 @@
 package io.kestrel.platform.real;
 
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
@@ -15,20 +14,13 @@ interface Handshake {
     int MAX_FRAME_BYTES = 512;
 
     int MAGIC = 0x4B53544C;
+    int OLDEST_VERSION = 2;
     int NONCE_BYTES = 16;
 
     byte CHALLENGE = 1;
     byte PROOF = 2;
     byte WELCOME = 3;
     byte REFUSAL = 4;
-
-    /** Nodes replay each other's logs, so they need more of each other than of a client. */
-    static int oldestVersion(Scope scope) {
-        return scope == Scope.NODE ? 2 : 1;
-    }
-
-    /** The version that was agreed, once there has been a challenge. */
-    int version();
 
     default void start(Consumer<byte[]> out) {}
 

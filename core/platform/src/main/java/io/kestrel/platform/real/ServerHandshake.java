@@ -36,7 +36,6 @@ final class ServerHandshake implements Handshake {
     private @Nullable Identity claimed;
     private byte[] hello = {};
     private byte[] challenge = {};
-    private int version;
 
     ServerHandshake(Keys keys, Tools tools, Gate gate, Room room) {
         this.keys = keys;
@@ -64,11 +63,6 @@ final class ServerHandshake implements Handshake {
     }
 
     @Override
-    public int version() {
-        return version;
-    }
-
-    @Override
     public void refuse(String cause, Consumer<byte[]> out) {
         String brief = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
         out.accept(Handshake.message(REFUSAL, brief.getBytes(StandardCharsets.UTF_8)));
@@ -81,12 +75,12 @@ final class ServerHandshake implements Handshake {
         hello = Handshake.bytesOf(frame);
         int oldest = Byte.toUnsignedInt(hello[Integer.BYTES]);
         int newest = Byte.toUnsignedInt(hello[Integer.BYTES + 1]);
-        version = Math.min(newest, Link.VERSION);
+        int version = Math.min(newest, Link.VERSION);
         Identity identity = keys.identify(frame.getStringWithoutLengthUtf8(NAME_OFFSET, hello.length - NAME_OFFSET));
-        int needed = Handshake.oldestVersion(identity.scope());
-        if (version < Math.max(oldest, needed)) {
-            throw new MalformedException("version: the client speaks " + oldest + " to " + newest + ", the server "
-                    + needed + " to " + Link.VERSION);
+        if (version < Math.max(oldest, OLDEST_VERSION)) {
+            throw new MalformedException(
+                    "version: the client speaks " + oldest + " to " + newest + ", the server " + OLDEST_VERSION + " to "
+                            + Link.VERSION + (newest < OLDEST_VERSION ? ". " + Link.UPGRADE_STEP : ""));
         }
         if (identity.scope() == Scope.METRICS) {
             throw new MalformedException("a metrics key opens only /metrics");

@@ -44,7 +44,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private @Nullable Future<?> deadline;
     private @Nullable Lifeline lifeline;
     private int maxFrameBytes;
-    private int version;
     private long openingNs;
     private boolean dialled;
     private boolean fromNode;
@@ -148,11 +147,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public Identity identity() {
         return requireNonNull(identity);
-    }
-
-    @Override
-    public int version() {
-        return version;
     }
 
     @Override
@@ -313,7 +307,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         if (proven != null) {
             identity = proven;
             fromNode = proven.scope() == Scope.NODE;
-            version = handshake.version();
             if (!dialled && proven.scope() == Scope.READ) {
                 maxFrameBytes = Math.min(maxFrameBytes, MAX_READERS_FRAME_BYTES);
             }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import java.io.IOException;
@@ -48,18 +49,16 @@ class HandshakeTest {
     void aClientThatIsTooNewLearnsBothRanges() throws IOException {
         try (RawPeer peer = net.dialRaw()) {
             peer.send(RawPeer.hello(200, 201, KEY));
-            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 200 to 201, the server 1 to 2");
+            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 200 to 201, the server 2 to 2");
         }
     }
 
     @Test
-    void bothEndsLearnTheNewestVersionInCommon() throws IOException {
-        assertThat(net.connect(TRADER).awaitOpen().version()).isEqualTo(2);
-        assertThat(server.awaitOpen().version()).isEqualTo(2);
+    void aClientThatOffersVersionOneBesideTwoIsServed() throws IOException {
         try (RawPeer peer = net.dialRaw()) {
-            peer.logIn(KEY, 1, 1);
+            peer.logIn(KEY, 2, 2);
 
-            assertThat(server.awaitOpen().version()).isEqualTo(1);
+            assertThat(server.awaitOpen().identity()).isEqualTo(TRADER.identity());
         }
     }
 
@@ -77,11 +76,14 @@ class HandshakeTest {
     }
 
     @Test
-    void aNodeOfTheFirstVersionIsRefused() throws IOException {
-        try (RawPeer peer = net.dialRaw()) {
-            peer.send(RawPeer.hello(1, 1, Keys.format(KEYS.issue(new Identity(Scope.NODE, "bus-1-a", 1)))));
+    void versionOneIsRefusedWithTheUpgradeStep() throws IOException {
+        for (Scope scope : Scope.values()) {
+            try (RawPeer peer = net.dialRaw()) {
+                peer.send(RawPeer.hello(1, 1, Keys.format(KEYS.issue(new Identity(scope, "7", 1)))));
 
-            assertThat(peer.receiveRefusal()).isEqualTo("version: the client speaks 1 to 1, the server 2 to 2");
+                assertThat(peer.receiveRefusal())
+                        .isEqualTo("version: the client speaks 1 to 1, the server 2 to 2. " + Link.UPGRADE_STEP);
+            }
         }
     }
 
@@ -118,7 +120,7 @@ class HandshakeTest {
     @Test
     void noDamagedHelloGetsIn() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
-        byte[] good = RawPeer.hello(1, 1, KEY);
+        byte[] good = RawPeer.hello(2, 2, KEY);
         for (int i = 0; i < 200; i++) {
             byte[] hello = Arrays.copyOf(good, random.nextBoolean() ? good.length : random.nextInt(good.length + 9));
             if (hello.length == good.length) {
@@ -143,7 +145,7 @@ class HandshakeTest {
             Recorder client = net.connect(new Address("127.0.0.1", impostor.getLocalPort()), TRADER);
             try (RawPeer peer = new RawPeer(impostor.accept())) {
                 peer.receive();
-                peer.send(Arrays.copyOf(new byte[] {1, 1}, 18));
+                peer.send(Arrays.copyOf(new byte[] {1, 2}, 18));
                 byte[] echo = peer.receive();
                 echo[0] = Handshake.WELCOME;
                 peer.send(echo);

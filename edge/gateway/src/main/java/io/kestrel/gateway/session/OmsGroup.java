@@ -3,8 +3,10 @@ package io.kestrel.gateway.session;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
@@ -87,7 +89,11 @@ final class OmsGroup {
         return caller.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), new Caller.Answer() {
             @Override
             public void onReply(DirectBuffer body) {
-                answer.accept(OmsReply.CODEC.decode(body));
+                OmsReply reply = OmsReply.CODEC.decode(body);
+                if (reply instanceof OmsReply.Venue && OldRelease.sent(OmsReply.CODEC, reply, body)) {
+                    throw new MalformedException(OldRelease.refusal("order management's leader"));
+                }
+                answer.accept(reply);
             }
 
             @Override

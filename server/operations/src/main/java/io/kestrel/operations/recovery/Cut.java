@@ -8,7 +8,6 @@ import io.kestrel.client.Waiting;
 import io.kestrel.operations.Await;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Rules;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,14 +40,9 @@ final class Cut {
      * seconds more, they start none of their own, which would delay the cut's or replace it.
      */
     void awaitSnapshots(Map<String, Long> indexes) throws IOException {
-        Map<String, Rules> rules = mapped(
-                ask(wiring.groups(), node -> node.controlAsync(NodeMessage.GetRules::new, CALL)), Rules.CODEC::decode);
-        List<String> holding = wiring.groups().stream()
-                .filter(group -> requireNonNull(rules.get(group)).known() >= NodeMessage.HoldSnapshots.SINCE_RULES)
-                .toList();
         boolean done = Await.until(SNAPSHOT, () -> {
             Map<String, Boolean> idle = ask(
-                    holding,
+                    wiring.groups(),
                     node -> node.controlAsync(NodeMessage.HoldSnapshots::new, CALL)
                             .handle((reply, refusal) -> refusal == null));
             // This fails if the refusal came from a node that has gone.

@@ -14,7 +14,6 @@ import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.Rehearsal;
@@ -139,12 +138,7 @@ public final class Survivor {
         if (!givenUp.isEmpty()) {
             node.control(call -> new NodeMessage.GoOnFrom(call, givenUp), CALL);
         }
-        if (Rules.CODEC.decode(node.control(NodeMessage.GetRules::new, CALL)).known()
-                >= NodeMessage.KeepRevoked.SINCE_RULES) {
-            node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
-        } else if (!revoked.isEmpty()) {
-            report.accept(member + " runs an earlier release, so repeat the latest revocations afterwards");
-        }
+        node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
     }
 
     /** A majority that is admitted elects among itself, and would overwrite a longer log outside it. */

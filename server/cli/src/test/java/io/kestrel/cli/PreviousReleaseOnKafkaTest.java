@@ -1,0 +1,56 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.Upgrades.awaitAgreement;
+import static io.kestrel.cli.Upgrades.awaitNewestRules;
+import static io.kestrel.cli.Upgrades.awaitPublished;
+import static io.kestrel.cli.Upgrades.verify;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.kafka.LocalKafka;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster of the previous release on Kafka moves to this one a node at a time, under a checked load. */
+class PreviousReleaseOnKafkaTest {
+    /** The releases fence differently, and each must read what the other leaves in the topics and the consumers' tables. */
+    @Test
+    void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(@TempDir Path dir, @TempDir Path brokers)
+            throws IOException {
+        PreviousRelease old = new PreviousRelease("0.4.0");
+        List<String> groups = List.of("oms-1", "matching-1");
+        try (LocalKafka kafka = LocalKafka.on(brokers, 3);
+                TestCluster local = new TestCluster(dir)) {
+            kafka.startAll(false, "");
+            Upgrades.create(old, local, " --kafka " + kafka.bootstrap());
+            try (OpenEndedLoad load = new OpenEndedLoad(local, 2_000)) {
+                for (String node : List.of("gateway-1", "ledger-1", "oms-1-a", "matching-1-a")) {
+                    local.ok("restart " + node);
+                }
+                // Each pairing of the results' publisher and their reader, which also publishes trades and changes.
+                for (String leader :
+                        List.of("oms-1-b", "matching-1-b", "matching-1-a", "oms-1-a", "matching-1-b", "oms-1-b")) {
+                    local.ok("handover " + leader.substring(0, leader.length() - 2) + " --to " + leader);
+                    local.ok("deposit --account 20 --asset 0 --amount 100 --id " + UUID.randomUUID());
+                    awaitPublished(local, load);
+                    assertThat(old.runsIn(local.process(leader).pid().orElseThrow()))
+                            .isEqualTo(leader.endsWith("-b"));
+                }
+                for (String group : groups) {
+                    local.ok("restart " + group + "-b");
+                    local.ok("restart " + group + "-c");
+                    awaitNewestRules(local, group);
+                    awaitPublished(local, load);
+                }
+                local.ok("restart gateway-2 ledger-2 ledger-3");
+                assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
+                load.finishAndCheck();
+            }
+            assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,600,0");
+            verify(local);
+        }
+    }
+}
