@@ -31,6 +31,7 @@
     <module>testing/lab</module>
     <module>testing/simulator</module>
     <module>testing/testkit</module>
+    <module>testing/suite</module>
   </modules>
 
   <properties>
@@ -79,9 +80,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <!-- A node refuses a data folder in memory, as /tmp often is. Java 17's C2 can crash where it inlines
-                 the checked mode's checks: see journal/checked-state.md. -->
-            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Djava.io.tmpdir=/var/tmp -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,io.kestrel.state.Checks::pointerTo*</argLine>
+            <!-- A node refuses a data folder in memory, as /tmp often is. -->
+            <argLine>@../../testing/suite/java.flags -Djava.io.tmpdir=/var/tmp</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

@@ -24,11 +24,6 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <!-- One cluster at a time for each ten cores, and one at least. -->
-        <configuration><forkCount>0.1C</forkCount></configuration>
-      </plugin>
-      <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <executions>
           <execution>

@@ -10,10 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class RandomSeedsTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final long SEEDS = Long.getLong("kestrel.test.seeds", 2_048);
 
     @Test
     void everySeedKeepsThePromisesAndTogetherTheyReachEveryRareSituation() {
-        Batch batch = new Batch(1, Math.max(300, 64L * CORES), 5).run(CORES, verdict -> {});
+        Batch batch = new Batch(1, SEEDS, 5).run(CORES, verdict -> {});
 
         assertThat(batch.failures().stream().map(Batch::describe)).isEmpty();
         assertThat(batch.reached())

@@ -1,0 +1,5 @@
+/** Runs every test side by side; see docs/testing.md. */
+@NullMarked
+package io.kestrel.suite;
+
+import org.jspecify.annotations.NullMarked;
