@@ -32,10 +32,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loads on real clusters of processes. */
+@Tag("production-flags")
 class LoadTest {
     private static final Load.Observer QUIET = new Load.Observer() {
         @Override

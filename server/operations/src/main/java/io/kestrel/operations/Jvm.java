@@ -16,6 +16,9 @@ public final class Jvm {
     /** State is outside the heap, where only the C library can ask for huge pages. */
     public static final Map<String, String> NODE_ENVIRONMENT = Map.of("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
 
+    /** An environment variable. The tests use it to start their many clusters cheaply: see journal/test-time.md. */
+    private static final String FURTHER_FLAGS = "KESTREL_NODE_FLAGS";
+
     private static final String MAIN_CLASS = "io.kestrel.cli.Kestrel";
 
     private static final List<String> COMMON_FLAGS = List.of(
@@ -96,6 +99,10 @@ public final class Jvm {
         // code.
         packagesOnlyPractised(node)
                 .forEach(name -> flags.add("-XX:CompileCommand=MaxNodeLimit,io.kestrel." + name + ".*::*,1"));
+        // Last, since Java takes the last of flags that disagree.
+        Stream.of(System.getenv().getOrDefault(FURTHER_FLAGS, "").split(" ", -1))
+                .filter(flag -> !flag.isEmpty())
+                .forEach(flags::add);
         return flags;
     }
 

@@ -5,8 +5,9 @@ package io.kestrel.suite;
  *
  * @param id JUnit's unique ID, with which the IDs of its cases begin
  * @param owner its class, as in {@code cli.LoadTest}, or the program
+ * @param productionFlags whether its nodes must run with the flags of production and no others
  */
-record Check(String id, String owner, String method) {
+record Check(String id, String owner, String method, boolean productionFlags) {
     String name() {
         return owner + "#" + method;
     }

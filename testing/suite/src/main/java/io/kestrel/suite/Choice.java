@@ -23,19 +23,28 @@ final class Choice {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    @Option(names = "--quick", description = "Leave out the models, the planted bugs, most seeds, and most tests of real clusters and brokers.")
+    @Option(
+            names = "--quick",
+            description =
+                    "Leave out the models, the planted bugs, most seeds, and most tests of real clusters and brokers.")
     boolean quick;
 
-    @Parameters(paramLabel = "NAME", description = "Run only these: a class, Class#method, a module's folder, lint, audit or models. A * stands for any text.")
+    @Parameters(
+            paramLabel = "NAME",
+            description =
+                    "Run only these: a class, Class#method, a module's folder, lint, audit or models. A * stands for any text.")
     List<String> names = new ArrayList<>();
 
     List<Job> jobs(List<Path> modules) {
         List<Job> jobs = Stream.concat(
-                        PROGRAMS.stream().filter(job -> wants(job.directory(), job.checks().get(0))),
+                        PROGRAMS.stream()
+                                .filter(job ->
+                                        wants(job.directory(), job.checks().get(0))),
                         modules.stream().flatMap(module -> Discovery.jobsOf(module, this::wants).stream()))
                 .toList();
         for (String name : names) {
-            if (jobs.stream().noneMatch(job -> job.checks().stream().anyMatch(check -> matches(name, job.directory(), check)))) {
+            if (jobs.stream()
+                    .noneMatch(job -> job.checks().stream().anyMatch(check -> matches(name, job.directory(), check)))) {
                 throw new ParameterException(command.commandLine(), "no test matches " + name);
             }
         }
@@ -43,11 +52,14 @@ final class Choice {
     }
 
     private boolean wants(Path module, Check check) {
-        boolean slow = Discovery.isHeavy(module) ? !QUICK_THOUGH_HEAVY.contains(check.owner()) : SLOW_THOUGH_LIGHT.contains(check.owner());
+        boolean slow = Discovery.isHeavy(module)
+                ? !QUICK_THOUGH_HEAVY.contains(check.owner())
+                : SLOW_THOUGH_LIGHT.contains(check.owner());
         return !(quick && slow) && (names.isEmpty() || names.stream().anyMatch(name -> matches(name, module, check)));
     }
 
     private static boolean matches(String name, Path module, Check check) {
-        return module.endsWith(name) || check.name().matches("(.*\\.)?" + Pattern.quote(name).replace("*", "\\E.*\\Q") + "([#$].*)?");
+        return module.endsWith(name)
+                || check.name().matches("(.*\\.)?" + Pattern.quote(name).replace("*", "\\E.*\\Q") + "([#$].*)?");
     }
 }

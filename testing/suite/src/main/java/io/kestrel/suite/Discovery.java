@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.platform.commons.support.AnnotationSupport;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.engine.TestTag;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.TagFilter;
@@ -32,19 +33,27 @@ final class Discovery {
     }
 
     static List<Job> jobsOf(Path module, BiPredicate<Path, Check> wanted) {
-        TestPlan plan = LauncherFactory.create().discover(LauncherDiscoveryRequestBuilder.request()
-                .selectors(DiscoverySelectors.selectClasspathRoots(Set.of(module.resolve(TEST_CLASSES))))
-                .filters(TagFilter.excludeTags("manual"))
-                // Such as a test method that is private, which JUnit would pass over.
-                .configurationParameter("junit.platform.discovery.issue.severity.critical", "WARNING")
-                .configurationParameter("junit.platform.discovery.issue.failure.phase", "discovery")
-                .build());
+        TestPlan plan = LauncherFactory.create()
+                .discover(LauncherDiscoveryRequestBuilder.request()
+                        .selectors(DiscoverySelectors.selectClasspathRoots(Set.of(module.resolve(TEST_CLASSES))))
+                        .filters(TagFilter.excludeTags("manual"))
+                        // Such as a test method that is private, which JUnit would pass over.
+                        .configurationParameter("junit.platform.discovery.issue.severity.critical", "WARNING")
+                        .configurationParameter("junit.platform.discovery.issue.failure.phase", "discovery")
+                        .build());
         Map<String, List<Check>> checksByJob = new LinkedHashMap<>();
-        for (TestIdentifier test : plan.getRoots().stream().flatMap(root -> methods(plan, root)).toList()) {
+        for (TestIdentifier test :
+                plan.getRoots().stream().flatMap(root -> methods(plan, root)).toList()) {
             MethodSource source = (MethodSource) test.getSource().orElseThrow();
-            var check = new Check(test.getUniqueId(), source.getClassName().replace("io.kestrel.", ""), source.getMethodName());
+            var check = new Check(
+                    test.getUniqueId(),
+                    source.getClassName().replace("io.kestrel.", ""),
+                    source.getMethodName(),
+                    test.getTags().contains(TestTag.create("production-flags")));
             if (wanted.test(module, check)) {
-                checksByJob.computeIfAbsent(jobName(module, source.getJavaClass(), check), name -> new ArrayList<>()).add(check);
+                checksByJob
+                        .computeIfAbsent(jobName(module, source.getJavaClass(), check), name -> new ArrayList<>())
+                        .add(check);
             }
         }
         return checksByJob.entrySet().stream()
@@ -64,7 +73,8 @@ final class Discovery {
             return String.valueOf(module.getFileName());
         }
         boolean together = AnnotationSupport.isAnnotated(type, TestMethodOrder.class)
-                || !AnnotationSupport.findAnnotatedMethods(type, BeforeAll.class, HierarchyTraversalMode.TOP_DOWN).isEmpty();
+                || !AnnotationSupport.findAnnotatedMethods(type, BeforeAll.class, HierarchyTraversalMode.TOP_DOWN)
+                        .isEmpty();
         return together ? check.owner() : check.name();
     }
 }

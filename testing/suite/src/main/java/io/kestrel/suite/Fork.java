@@ -30,7 +30,9 @@ public final class Fork implements TestExecutionListener {
         // As under Maven. The flag -ea would reach the class loaders that tests make, too.
         ClassLoader.getSystemClassLoader().setDefaultAssertionStatus(true);
         var request = LauncherDiscoveryRequestBuilder.request()
-                .selectors(Files.readAllLines(Path.of(arguments[0])).stream().map(DiscoverySelectors::selectUniqueId).toList())
+                .selectors(Files.readAllLines(Path.of(arguments[0])).stream()
+                        .map(DiscoverySelectors::selectUniqueId)
+                        .toList())
                 .configurationParameter("junit.jupiter.tempdir.cleanup.mode.default", "ON_SUCCESS")
                 .configurationParameter("junit.jupiter.execution.timeout.threaddump.enabled", "true")
                 // Forks that run side by side would share this file of past failures.
@@ -65,7 +67,8 @@ public final class Fork implements TestExecutionListener {
         if (test.isTest() || status != Status.PASSED) {
             long nowNs = System.nanoTime();
             long millis = (nowNs - startsNs.getOrDefault(test, nowNs)) / 1_000_000;
-            String detail = "%.400s".formatted(result.getThrowable().map(Throwable::toString).orElse(""));
+            String detail = "%.400s"
+                    .formatted(result.getThrowable().map(Throwable::toString).orElse(""));
             outcomes.println(new Outcome(status, millis, test.getUniqueId(), detail).line());
         }
     }

@@ -11,6 +11,11 @@ import java.util.List;
  */
 record Job(String name, Path directory, boolean heavy, List<Check> checks, List<String> program) {
     static Job ofProgram(String name, String commandLine) {
-        return new Job(name, Path.of("."), false, List.of(new Check(name, name, "all")), List.of(commandLine.split(" ", -1)));
+        return new Job(
+                name,
+                Path.of("."),
+                false,
+                List.of(new Check(name, name, "all", false)),
+                List.of(commandLine.split(" ", -1)));
     }
 }

@@ -25,8 +25,15 @@ final class Report {
     synchronized void add(Result result) {
         results.add(result);
         long seconds = (System.nanoTime() - startNs) / 1_000_000_000;
-        System.out.printf("%2d:%02d %3d/%d %-6s %4d s  %s%n", seconds / 60, seconds % 60, results.size(), jobs,
-                result.count(Status.FAILED) > 0 ? "FAILED" : "ok", result.time().toSeconds(), result.job().name());
+        System.out.printf(
+                "%2d:%02d %3d/%d %-6s %4d s  %s%n",
+                seconds / 60,
+                seconds % 60,
+                results.size(),
+                jobs,
+                result.count(Status.FAILED) > 0 ? "FAILED" : "ok",
+                result.time().toSeconds(),
+                result.job().name());
     }
 
     /** Returns whether the run has passed. */
@@ -35,7 +42,9 @@ final class Report {
         print(Status.SKIPPED);
         print(Status.FAILED);
         System.out.println("Times, output and logs are in " + folder);
-        System.out.printf("%d passed, %d failed, %d skipped%n", count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED));
+        System.out.printf(
+                "%d passed, %d failed, %d skipped%n",
+                count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED));
         return count(Status.FAILED) == 0 && results.size() == jobs;
     }
 
@@ -43,7 +52,11 @@ final class Report {
         for (Result result : results) {
             result.outcomes().stream()
                     .filter(outcome -> outcome.status() == status)
-                    .forEach(outcome -> System.out.printf("%s %s%n    %s%n    %s%n", status, result.nameOf(outcome), outcome.detail(),
+                    .forEach(outcome -> System.out.printf(
+                            "%s %s%n    %s%n    %s%n",
+                            status,
+                            result.nameOf(outcome),
+                            outcome.detail(),
                             folder.resolve(result.job().name()).resolve("output.txt")));
         }
     }
@@ -59,10 +72,12 @@ final class Report {
             }
         }
         Files.write(folder.resolve("tests.tsv"), tests.stream().sorted().toList());
-        Files.write(folder.resolve("classes.tsv"), millisByClass.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .map(time -> time.getValue() / 1000.0 + "\t" + time.getKey())
-                .toList());
+        Files.write(
+                folder.resolve("classes.tsv"),
+                millisByClass.entrySet().stream()
+                        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                        .map(time -> time.getValue() / 1000.0 + "\t" + time.getKey())
+                        .toList());
         Files.write(folder.resolve("times.tsv"), Times.linesOf(results));
     }
 

@@ -35,7 +35,8 @@ record Result(Job job, Duration time, List<Outcome> outcomes) {
                 .filter(outcome::concerns)
                 .findFirst()
                 .map(check -> outcome.id().startsWith(check.id())
-                        ? check.name() + outcome.id().substring(check.id().length()).replaceAll("/\\[[a-z-]+:#", "[")
+                        ? check.name()
+                                + outcome.id().substring(check.id().length()).replaceAll("/\\[[a-z-]+:#", "[")
                         : check.owner())
                 .orElse(outcome.id());
     }

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  */
 record Runner(Path reports, Duration patience, Function<Job, List<String>> javaFlags) {
     private static final Path JAVA_TOOLS = Path.of(System.getProperty("java.home"), "bin");
+    /** A cluster that lives for a minute would spend half its processor time on these two. */
+    private static final String CHEAP_NODES = "KESTREL_NODE_FLAGS=-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
 
     Result run(Job job) throws IOException, InterruptedException {
         long startNs = System.nanoTime();
@@ -28,6 +30,9 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
         try (var scratch = new Scratch()) {
             // Linux shares a busy machine out by session, so the simulator's many threads then count as one node's.
             List<String> command = new ArrayList<>(List.of("setsid"));
+            if (job.heavy() && job.checks().stream().noneMatch(Check::productionFlags)) {
+                command.addAll(List.of("env", CHEAP_NODES));
+            }
             command.addAll(job.program().isEmpty() ? fork(job, scratch, outcomes) : job.program());
             Process process = new ProcessBuilder(command)
                     .directory(job.directory().toFile())
@@ -46,7 +51,9 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
             } finally {
                 List<ProcessHandle> left = processesOf(process, scratch);
                 left.forEach(ProcessHandle::destroyForcibly);
-                left.forEach(killed -> killed.onExit().completeOnTimeout(killed, 5, TimeUnit.SECONDS).join());
+                left.forEach(killed -> killed.onExit()
+                        .completeOnTimeout(killed, 5, TimeUnit.SECONDS)
+                        .join());
             }
             List<Outcome> told = job.program().isEmpty() || !trouble.isEmpty()
                     ? Files.readAllLines(outcomes).stream().map(Outcome::parse).toList()
@@ -60,8 +67,11 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
     }
 
     private List<String> fork(Job job, Scratch scratch, Path outcomes) throws IOException {
-        Path ids = Files.write(outcomes.resolveSibling("ids.txt"), job.checks().stream().map(Check::id).toList());
-        List<String> command = new ArrayList<>(List.of(JAVA_TOOLS.resolve("java").toString(), "-Djava.io.tmpdir=" + scratch.folder));
+        Path ids = Files.write(
+                outcomes.resolveSibling("ids.txt"),
+                job.checks().stream().map(Check::id).toList());
+        List<String> command =
+                new ArrayList<>(List.of(JAVA_TOOLS.resolve("java").toString(), "-Djava.io.tmpdir=" + scratch.folder));
         command.addAll(javaFlags.apply(job));
         command.addAll(List.of(Fork.class.getName(), ids.toString(), outcomes.toString()));
         return command;
@@ -81,7 +91,9 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
     }
 
     private static List<ProcessHandle> processesOf(Process process, Scratch scratch) {
-        Stream<ProcessHandle> family = process.isAlive() ? Stream.concat(Stream.of(process.toHandle()), process.descendants()) : Stream.empty();
+        Stream<ProcessHandle> family = process.isAlive()
+                ? Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                : Stream.empty();
         return Stream.concat(family, scratch.users()).distinct().toList();
     }
 
@@ -89,7 +101,12 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
         for (ProcessHandle process : processes) {
             if (process.info().command().orElse("").endsWith("/java")) {
                 // A node that the test has paused never answers.
-                new ProcessBuilder("timeout", "20", JAVA_TOOLS.resolve("jcmd").toString(), Long.toString(process.pid()), "Thread.print")
+                new ProcessBuilder(
+                                "timeout",
+                                "20",
+                                JAVA_TOOLS.resolve("jcmd").toString(),
+                                Long.toString(process.pid()),
+                                "Thread.print")
                         .redirectErrorStream(true)
                         .redirectOutput(Redirect.appendTo(file.toFile()))
                         .start()

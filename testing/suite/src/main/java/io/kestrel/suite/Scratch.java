@@ -38,7 +38,11 @@ final class Scratch implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        new ProcessBuilder("rm", "-rf", folder.toString()).inheritIO().start().onExit().join();
+        new ProcessBuilder("rm", "-rf", folder.toString())
+                .inheritIO()
+                .start()
+                .onExit()
+                .join();
     }
 
     /** Segments of data end in .log too, but are named by a long number. */
@@ -50,7 +54,8 @@ final class Scratch implements AutoCloseable {
         try {
             // Not somebody's pager on a log. ProcessHandle itself tells only the start of a long command line.
             return process.info().command().orElse("").matches(".*/(java|postgres|pgbouncer)")
-                    && Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"), ISO_8859_1).contains(folder + "/");
+                    && Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"), ISO_8859_1)
+                            .contains(folder + "/");
         } catch (IOException ended) {
             return false;
         }

@@ -25,21 +25,30 @@ import picocli.CommandLine.Option;
 @Command(name = "kestrel test", description = "Run the lint, the tests and the models. See docs/testing.md.")
 public final class Suite implements Callable<Integer> {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int MEMORY_GIB = (int) (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 30);
+    private static final int MEMORY_GIB = (int)
+            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 30);
     /** The simulator's seeds are one test, which takes the longer the fewer the cores. */
     private static final Duration PATIENCE = Duration.ofMinutes(Math.max(15, 120 / CORES));
 
     private static final Path REPORTS = Path.of("target/test-run").toAbsolutePath();
-    private static final List<String> CLASS_PATH = List.of(System.getProperty("java.class.path").split(":", -1));
-    private static final Map<String, List<String>> TOOLS_BY_JOB = Map.of("audit", List.of("python3"), "models", List.of("spin", "gcc"));
+    private static final List<String> CLASS_PATH =
+            List.of(System.getProperty("java.class.path").split(":", -1));
+    private static final Map<String, List<String>> TOOLS_BY_JOB =
+            Map.of("audit", List.of("python3"), "models", List.of("spin", "gcc"));
 
     @Mixin
     private Choice choice;
 
-    @Option(names = "--clusters", paramLabel = "N", description = "How many tests of clusters or brokers run at once. Default here: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--clusters",
+            paramLabel = "N",
+            description = "How many tests of clusters or brokers run at once. Default here: ${DEFAULT-VALUE}.")
     int clusters = Math.max(1, Math.min(CORES / 3, MEMORY_GIB / 12));
 
-    @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
     boolean help;
 
     public static void main(String[] arguments) {
@@ -53,7 +62,8 @@ public final class Suite implements Callable<Integer> {
                 .map(entry -> Path.of(entry.replace(Discovery.TEST_CLASSES, "")))
                 .distinct()
                 .toList();
-        List<Job> jobs = choice.jobs(modules).stream().sorted(new Times().longestFirst()).toList();
+        List<Job> jobs =
+                choice.jobs(modules).stream().sorted(new Times().longestFirst()).toList();
         var runner = new Runner(REPORTS, PATIENCE, this::javaFlags);
         var report = new Report(REPORTS, jobs.size());
 
@@ -62,7 +72,8 @@ public final class Suite implements Callable<Integer> {
         ExecutorService light = CORES < 8 ? heavy : Executors.newFixedThreadPool(CORES / 8);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> interrupt(List.of(heavy, light))));
         CompletableFuture.allOf(jobs.stream()
-                        .map(job -> CompletableFuture.runAsync(() -> report.add(run(runner, job)), job.heavy() ? heavy : light))
+                        .map(job -> CompletableFuture.runAsync(
+                                () -> report.add(run(runner, job)), job.heavy() ? heavy : light))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
         return report.finish() ? 0 : 1;
@@ -71,7 +82,10 @@ public final class Suite implements Callable<Integer> {
     private static Result run(Runner runner, Job job) {
         List<String> tools = TOOLS_BY_JOB.getOrDefault(job.name(), List.of());
         if (System.getenv("CI") == null && !tools.stream().allMatch(Suite::isInstalled)) {
-            return new Result(job, Duration.ZERO, List.of(new Outcome(Status.SKIPPED, 0, job.name(), "install " + String.join(" and ", tools))));
+            return new Result(
+                    job,
+                    Duration.ZERO,
+                    List.of(new Outcome(Status.SKIPPED, 0, job.name(), "install " + String.join(" and ", tools))));
         }
         try {
             return runner.run(job);
@@ -88,7 +102,11 @@ public final class Suite implements Callable<Integer> {
                 "-Dkestrel.test.archive=" + jar.replaceFirst("\\.jar$", ".node.jsa"),
                 "-cp",
                 // The jar comes first, so that the commands and nodes that a test starts can use its archive.
-                String.join(":", jar, job.directory().resolve(Discovery.TEST_CLASSES).toString(), System.getProperty("kestrel.test.libraries"))));
+                String.join(
+                        ":",
+                        jar,
+                        job.directory().resolve(Discovery.TEST_CLASSES).toString(),
+                        System.getProperty("kestrel.test.libraries"))));
         if (choice.quick) {
             flags.add("-Dkestrel.test.seeds=300");
         }
@@ -96,7 +114,8 @@ public final class Suite implements Callable<Integer> {
     }
 
     private static boolean isInstalled(String tool) {
-        return Stream.of(System.getenv().getOrDefault("PATH", "").split(":", -1)).anyMatch(folder -> Files.isExecutable(Path.of(folder, tool)));
+        return Stream.of(System.getenv().getOrDefault("PATH", "").split(":", -1))
+                .anyMatch(folder -> Files.isExecutable(Path.of(folder, tool)));
     }
 
     /** After Ctrl-C, each running job ends its processes and deletes its files. */

@@ -23,7 +23,8 @@ final class Times {
     }
 
     Comparator<Job> longestFirst() {
-        return Comparator.comparingLong(job -> -seconds.getOrDefault(job.name(), GUESS_SECONDS_A_CHECK * job.checks().size()));
+        return Comparator.comparingLong(job -> -seconds.getOrDefault(
+                job.name(), GUESS_SECONDS_A_CHECK * job.checks().size()));
     }
 
     static List<String> linesOf(List<Result> results) {
