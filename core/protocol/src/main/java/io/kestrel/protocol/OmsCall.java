@@ -38,6 +38,16 @@ public sealed interface OmsCall {
         }
     }
 
+    /**
+     * Ends an {@link OmsChange.SetTrading#admissionFirst}: asks matching for the state by which the group now admits requests,
+     * unless that is open. It needs an admin key.
+     */
+    @Tag(110)
+    record RestrictBooks(int instrument) implements OmsCall {
+        /** The version of the rules that it needs. */
+        public static final int RULES = 5;
+    }
+
     /** From a node. Matching group 0 stands for this group's own streams, and so for every instrument. */
     @Tag(2)
     record SetPressure(int matchingGroup, Pressure level) implements OmsCall {}

@@ -13,6 +13,9 @@ public sealed interface OmsChange {
     /** The most items in the list of one change. */
     int MAX_ITEMS = 10_000;
 
+    /** Why a change fails that would undo a later one. */
+    String OVERTAKEN = "the same setting has been changed since this was sent; send it again if it is still wanted";
+
     /**
      * Deposits and withdrawals, applied in order under one idempotency key of 1 to 128 characters. Sending a key again
      * gives the first reply, a refusal too, or an error if the movements differ. Once that reply has had to make room,
@@ -73,9 +76,18 @@ public sealed interface OmsChange {
         }
     }
 
-    /** Instrument 0 is the venue. */
+    /**
+     * Instrument 0 is the venue. The group admits requests by the new state at once, and asks matching for it.
+     *
+     * @param admissionFirst a restriction does not go to matching until {@link OmsCall.RestrictBooks}
+     */
     @Tag(5)
-    record SetTrading(int instrument, TradingState state) implements OmsChange {
+    record SetTrading(
+            int instrument, TradingState state, @Since(5) boolean admissionFirst) implements OmsChange {
+        public SetTrading(int instrument, TradingState state) {
+            this(instrument, state, false);
+        }
+
         @Override
         public <R> R match(Cases<R> cases) {
             return cases.on(this);

@@ -40,8 +40,18 @@ public sealed interface OmsReply {
             long lastReportId,
             long skippedItems,
             long strayResults,
-            @Since(4) long nextAuditNumber)
+            @Since(4) long nextAuditNumber,
+            @Since(5) List<Matching> matching)
             implements OmsReply {}
+
+    /**
+     * How far a matching group with instruments has come with this group's messages.
+     *
+     * @param confirmed how many of those {@code sent} it has committed. A change of state counts once it has been decided
+     * @param state the venue's, in that group
+     * @param version the highest that this group has heard of any of that group's states
+     */
+    record Matching(int group, long sent, long confirmed, TradingState state, long version) {}
 
     /** {@code memory} is what the capacities were last made to fit. */
     @Tag(40)
@@ -58,14 +68,25 @@ public sealed interface OmsReply {
         }
     }
 
-    /** An instrument, what operators allow on it, and the pressure that applies to it. */
+    /**
+     * An instrument, what operators allow on it, and the pressure that applies to it.
+     *
+     * @param state the stricter of the instrument's own and the venue's
+     * @param overruled the instrument's own state if the venue's is stricter, and otherwise empty
+     */
     record Listing(
             Instrument instrument,
             TradingState state,
             Pressure pressure,
-            @Since(2) Terms terms) {
+            @Since(2) Terms terms,
+            @Since(5) List<TradingState> overruled) {
         public Listing(Instrument instrument, TradingState state, Pressure pressure) {
-            this(instrument, state, pressure, Terms.PLAIN);
+            this(instrument, state, pressure, Terms.PLAIN, List.of());
+        }
+
+        /** What applies while the venue is open. */
+        public TradingState ownState() {
+            return overruled.isEmpty() ? state : overruled.get(0);
         }
     }
 

@@ -6,5 +6,13 @@ public enum TradingState {
     /** Only cancel, reduce and cancel_all are taken. */
     CANCEL_ONLY,
     /** Every request is refused. Open orders stay. */
-    HALTED
+    HALTED;
+
+    public boolean isStricterThan(TradingState other) {
+        return compareTo(other) > 0;
+    }
+
+    public TradingState stricter(TradingState other) {
+        return isStricterThan(other) ? this : other;
+    }
 }

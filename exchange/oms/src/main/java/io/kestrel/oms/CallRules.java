@@ -32,6 +32,9 @@ final class CallRules {
         if (call instanceof OmsCall.CloseDays) {
             return READERS.contains(caller.scope()) ? "" : "closing days needs a read or admin key";
         }
+        if (call instanceof OmsCall.RestrictBooks) {
+            return caller.scope() == Scope.ADMIN ? "" : "a change needs an admin key";
+        }
         if (call instanceof OmsCall.Admin admin) {
             if (caller.scope() != Scope.ADMIN) {
                 return "a change needs an admin key";

@@ -11,6 +11,7 @@ import io.kestrel.protocol.OmsReply.Order;
 import io.kestrel.protocol.OmsReply.Stage;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Pool;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +108,8 @@ final class Queries {
                 reporter.lastId(),
                 venue.get(Venue.SKIPPED_ITEMS),
                 venue.get(Venue.STRAY_RESULTS),
-                state.auditTrail.size() + 1);
+                state.auditTrail.size() + 1,
+                List.of());
     }
 
     private OmsReply instruments(int afterId) {
@@ -118,7 +120,9 @@ final class Queries {
                 .mapToObj(id -> {
                     Change.Listed listed = venue.listing(id);
                     Pressure pressure = venue.effectivePressure(venue.matchingGroup(id));
-                    return new Listing(listed.instrument(), venue.state(id), pressure, listed.terms());
+                    TradingState applies = venue.effectiveState(id);
+                    List<TradingState> overruled = applies == venue.state(id) ? List.of() : List.of(venue.state(id));
+                    return new Listing(listed.instrument(), applies, pressure, listed.terms(), overruled);
                 })
                 .toList();
         boolean more = page.size() == PAGE_ITEMS

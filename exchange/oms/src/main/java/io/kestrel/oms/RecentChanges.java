@@ -64,7 +64,7 @@ final class RecentChanges {
                         .anyMatch(row -> ring.get(row + SETTING) == setting
                                 && ring.get(row + VALUE) != value
                                 && ring.get(row + IS_APPLIED) != 0),
-                "the same setting has been changed since this was sent; send it again if it is still wanted");
+                OmsChange.OVERTAKEN);
     }
 
     void add(OmsCall.Admin call, AuditEntry entry) {

@@ -48,7 +48,7 @@ final class ListingCommands {
                             listed.tick(),
                             listed.lot(),
                             listed.matchingGroup(),
-                            listing.state(),
+                            listing.ownState(),
                             venue,
                             listing.pressure(),
                             listed.base(),

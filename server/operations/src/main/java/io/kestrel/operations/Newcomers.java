@@ -71,7 +71,7 @@ final class Newcomers {
 
     /**
      * A halt may have reached either group and not yet the other. So no state is eased, and the group refuses a setting that has
-     * changed there since it was read. Returns whether more may be left.
+     * changed there since it was read. A copy sets only admission, and never reaches matching. Returns whether more may be left.
      */
     private static boolean copySomeSettings(OmsClient source, OmsClient group) {
         OmsReply.Venue own = group.venue();
@@ -80,7 +80,7 @@ final class Newcomers {
         }
         OmsReply.Venue first = source.venue();
         if (own.state().compareTo(first.state()) < 0) {
-            group.change(new OmsChange.SetTrading(0, first.state()), own);
+            group.change(new OmsChange.SetTrading(0, first.state(), true), own);
         }
         if (own.ordersPerSecond() != first.ordersPerSecond() || own.openOrdersLimit() != first.openOrdersLimit()) {
             group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()), own);
@@ -90,9 +90,9 @@ final class Newcomers {
         }
         Map<Integer, TradingState> states = new HashMap<>();
         Venue.instrumentsOf(group)
-                .forEach(listing -> states.put(listing.instrument().id(), listing.state()));
+                .forEach(listing -> states.put(listing.instrument().id(), listing.ownState()));
         List<OmsChange.SetTrading> stricter = Venue.instrumentsOf(source).stream()
-                .map(listing -> new OmsChange.SetTrading(listing.instrument().id(), listing.state()))
+                .map(listing -> new OmsChange.SetTrading(listing.instrument().id(), listing.ownState(), true))
                 .filter(set ->
                         states.getOrDefault(set.instrument(), TradingState.OPEN).compareTo(set.state()) < 0)
                 .limit(CHANGES_PER_READING)

@@ -46,6 +46,7 @@ class PlacementCheckTest {
     }
 
     private static OmsReply.Venue group(int number, long cap, AccountRange accounts) {
-        return new OmsReply.Venue(number, 1, cap, TradingState.HALTED, List.of(accounts), 0, 0, 0, 0, 0, 0, 0, 0, 1);
+        return new OmsReply.Venue(
+                number, 1, cap, TradingState.HALTED, List.of(accounts), 0, 0, 0, 0, 0, 0, 0, 0, 1, List.of());
     }
 }
