@@ -75,6 +75,10 @@ final class Applier {
         return appliedIndex;
     }
 
+    int startedRules() {
+        return machine.startedRules();
+    }
+
     long appliedTimeMs() {
         return timeMs;
     }

@@ -106,7 +106,7 @@ final class Candidate implements Role {
     }
 
     private boolean isEnough(Map<String, PeerMessage.Standing> grants) {
-        return grants.containsKey(settings.name()) && (isMajority(grants) || isUnanimous(grants));
+        return grants.containsKey(settings.name()) && !history.proofs.ruleOutThisNode() && (isMajority(grants) || isUnanimous(grants));
     }
 
     private boolean isMajority(Map<String, PeerMessage.Standing> grants) {
@@ -160,6 +160,10 @@ final class Candidate implements Role {
                 .map(Member::name)
                 .filter(name -> !name.equals(settings.name()) && !answered.contains(name))
                 .toList();
+        if (silent.isEmpty() && history.proofs.ruleOutThisNode()) {
+            return "a leader from among the current members, since its log lacks a change of them."
+                    + " If this host has left the group, stop this node for good";
+        }
         if (pre && preVotes.size() == history.membership.current().size()) {
             return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";
         }

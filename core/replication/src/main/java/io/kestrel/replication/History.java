@@ -8,6 +8,7 @@ final class History {
     final Log log;
     final Snapshots snapshots;
     final Membership membership;
+    final Proofs proofs;
 
     /** New at every start. */
     final long incarnation;
@@ -25,6 +26,7 @@ final class History {
         this.snapshots = snapshots;
         this.membership = new Membership(settings.members(), snapshots.valid(), log);
         this.incarnation = incarnation;
+        this.proofs = new Proofs(this);
     }
 
     long term() {

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Link;
@@ -13,7 +14,7 @@ import org.agrona.DirectBuffer;
 
 /** Passes each peer's message to the role or the part of the replica that it is for. */
 public final class Inbox {
-    private record Caller(Member process, long pair) {}
+    private record Caller(Member process, long pair, Lineage lineage) {}
 
     private final Platform platform;
     private final Settings settings;
@@ -56,11 +57,15 @@ public final class Inbox {
         PeerMessage message = PeerMessage.CODEC.decode(frame);
         Caller from = callers.get(link);
         if (from != null) {
+            if (message instanceof PeerMessage.Hello again) {
+                callers.put(link, new Caller(from.process, from.pair, again.lineage()));
+            }
             onMessage(from.process, link, message);
         } else if (message instanceof PeerMessage.Hello hello
                 && hello.group().equals(settings.groupStamp())
                 && hello.to().equals(settings.name())) {
-            callers.put(link, new Caller(hello.from(), hello.pair()));
+            callers.put(link, new Caller(hello.from(), hello.pair(), hello.lineage()));
+            roles.onProofs(hello.proofs());
             peers.onGreeting(link, hello);
         } else {
             throw new MalformedException(
@@ -75,7 +80,7 @@ public final class Inbox {
             return;
         }
         for (Link each : List.copyOf(callers.keySet())) {
-            if (each.equals(link) || (gone.pair != 0 && requireNonNull(callers.get(each)).pair == gone.pair)) {
+            if (requireNonNull(callers.get(each)).pair == gone.pair) {
                 callers.remove(each);
                 each.close();
                 if (roles.current() instanceof Follower follower && follower.onClose(each) && !stopped) {
@@ -101,7 +106,7 @@ public final class Inbox {
                 ((Follower) roles.current()).onAppend(from, link, append);
             }
         } else if (message instanceof PeerMessage.Commit commit) {
-            if (commit.term() == history.term() && roles.current() instanceof Follower follower) {
+            if (commit.term() == history.term() && !isRuledOut(sender, link, commit.term()) && roles.current() instanceof Follower follower) {
                 follower.onCommit(commit);
             }
         } else if (message instanceof PeerMessage.Ack ack) {
@@ -117,7 +122,9 @@ public final class Inbox {
                 leader.onMismatch(from, mismatch);
             }
         } else if (message instanceof PeerMessage.AskVote ask) {
-            voter.onAsk(sender, link, ask);
+            voter.onAsk(sender, link, ask, isRuledOut(sender, link, ask.term()));
+        } else if (message instanceof PeerMessage.Hello hello) {
+            roles.onProofs(hello.proofs());
         } else if (message instanceof PeerMessage.Vote vote) {
             roles.observe(vote.term());
             if (roles.current() instanceof Candidate candidate) {
@@ -142,7 +149,7 @@ public final class Inbox {
                 peers.reply(link, new PeerMessage.StillLeading(still.term(), true));
             }
         } else if (message instanceof PeerMessage.TakeOver takeOver) {
-            if (takeOver.term() == history.term()) {
+            if (takeOver.term() == history.term() && !isRuledOut(sender, link, takeOver.term())) {
                 roles.takeOver();
             }
         } else if (message instanceof PeerMessage.OfferSnapshot offer) {
@@ -163,8 +170,21 @@ public final class Inbox {
                 || message instanceof PeerMessage.TakingSnapshot;
     }
 
+    /** Whether a caller lacks a committed change of members, whatever its term. If so it is shown the proof. */
+    private boolean isRuledOut(Member sender, Link link, long term) {
+        Caller caller = callers.get(link);
+        boolean ruledOut = caller != null && history.proofs.ruleOut(caller.lineage, term);
+        if (ruledOut) {
+            peers.greet(sender, link);
+        }
+        return ruledOut;
+    }
+
     /** Whether a message that claims to lead this term is to be followed. A stale leader is told so. */
     private boolean accept(Member sender, Link link, long term) {
+        if (isRuledOut(sender, link, term) || history.proofs.showFork(term)) {
+            return false;
+        }
         if (!roles.observe(term)) {
             peers.reply(link, new PeerMessage.Mismatch(history.term(), -1, 0, 0));
             return false;

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
@@ -440,9 +441,18 @@ final class Leader implements Role {
             }
         }
 
-        long index = append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members, true)));
+        long index = append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members, true, lineageOf(members))));
         peers.follow(false);
         return noteCheck(index);
+    }
+
+    /** That of a roll which is to be the next entry. */
+    private Lineage lineageOf(List<Member> members) {
+        Lineage.Mark mark = new Lineage.Mark(history.term(), history.incarnation ^ log.lastIndex());
+        Lineage last = log.lastIndex() == 0 ? Lineage.foundedBy(history.incarnation) : history.membership.lineage();
+        Lineage led = log.lastTerm() < history.term() ? last.withReign(mark) : last;
+        boolean changes = !Set.copyOf(members).equals(Set.copyOf(history.membership.current()));
+        return changes && (last.count() > 0 || applier.startedRules() >= Lineage.SINCE_RULES) ? led.withChange(mark) : led;
     }
 
     private long appendCheck() {

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import org.agrona.DirectBuffer;
 
 /** What a leader's callers may do with its log. */
@@ -12,4 +13,10 @@ public interface Leadership extends ReplicaView {
      * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.
      */
     void confirm(Runnable action);
+
+    /** That of the last committed roll. Only while {@link #isLeading}. */
+    Lineage lineage();
+
+    /** Another group knows this roll to be committed. If this node lacks it, it stops leading. */
+    void onProof(Lineage proof);
 }

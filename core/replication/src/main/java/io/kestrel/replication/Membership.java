@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Codec;
@@ -18,7 +19,7 @@ final class Membership {
      * @param binding whether only the process at a member's address is that member. Before release 0.4.0 a member could
      *     move without an entry, so the addresses in those releases' rolls may be outdated
      */
-    record Roll(List<Member> members, @Since(4) boolean binding) {
+    record Roll(List<Member> members, @Since(4) boolean binding, @Since(5) Lineage lineage) {
         static final Codec<Roll> CODEC = Codec.of(Roll.class);
     }
 
@@ -26,6 +27,7 @@ final class Membership {
     private final NavigableMap<Long, Roll> byIndex = new TreeMap<>();
     private List<Member> current;
     private boolean binding;
+    private Lineage lineage = Lineage.NONE;
 
     /** The last change, if it added a member to an even number of them: its index, or 0, and who that was. */
     private long joinedAt;
@@ -47,6 +49,18 @@ final class Membership {
 
     boolean isBinding() {
         return binding;
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    Lineage lineageAt(long index) {
+        if (index >= changedAt()) {
+            return lineage;
+        }
+        var roll = byIndex.floorEntry(index);
+        return roll == null ? Lineage.NONE : roll.getValue().lineage();
     }
 
     /** Where the log has a member's name, if that is somewhere else. */
@@ -92,7 +106,7 @@ final class Membership {
     Roll settle(long index) {
         Long last = byIndex.floorKey(index);
         if (last == null) {
-            return new Roll(List.of(), false);
+            return new Roll(List.of(), false, Lineage.NONE);
         }
         byIndex.headMap(last).clear();
         return requireNonNull(byIndex.get(last));
@@ -113,7 +127,7 @@ final class Membership {
     void restartAfter(Snapshot snapshot) {
         byIndex.clear();
         if (!snapshot.members().isEmpty()) {
-            byIndex.put(snapshot.index(), new Roll(snapshot.members(), snapshot.binding()));
+            byIndex.put(snapshot.index(), new Roll(snapshot.members(), snapshot.binding(), snapshot.lineage()));
         }
         refresh();
     }
@@ -122,6 +136,7 @@ final class Membership {
         current =
                 byIndex.isEmpty() ? configured : byIndex.lastEntry().getValue().members();
         binding = !byIndex.isEmpty() && byIndex.lastEntry().getValue().binding();
+        lineage = byIndex.isEmpty() ? Lineage.NONE : byIndex.lastEntry().getValue().lineage();
         joinedAt = 0;
         long sinceIndex = 0;
         for (var earlier : byIndex.descendingMap().entrySet()) {

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Pressure;
@@ -13,10 +14,12 @@ public sealed interface PeerMessage {
     Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
     /**
-     * Opens a link, so that a node at a wrong address is noticed.
+     * Opens a link, so that a node at a wrong address is noticed. It is answered by another, and sent again when the
+     * sender's roll or proofs change. So it speaks for every request for a vote and every append that follows it.
      *
      * @param pair shared by a link and its lifeline, which carries nothing and closes first when the sender dies; or 0
-     * @param incarnation the sender's, or 0. If there is one, the greeting is answered by another
+     * @param lineage that of the last roll in the sender's log
+     * @param proofs see {@link Proofs}
      */
     @Tag(1)
     record Hello(
@@ -24,7 +27,7 @@ public sealed interface PeerMessage {
             Member from,
             String to,
             @Since(2) long pair,
-            @Since(4) long incarnation) implements PeerMessage {}
+            @Since(4) long incarnation, @Since(5) Lineage lineage, @Since(5) List<Lineage> proofs) implements PeerMessage {}
 
     /**
      * A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting.

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Address;
@@ -55,6 +56,8 @@ final class Peers {
     private @Nullable Member lastLeader;
     private @Nullable Member invited;
     private boolean wasForced;
+    private Lineage greetedAs = Lineage.NONE;
+    private List<Lineage> proofs = List.of();
     private List<Member> dialled = List.of();
     private List<Member> located = List.of();
 
@@ -93,15 +96,27 @@ final class Peers {
     void onGreeting(Link link, PeerMessage.Hello hello) {
         Member process = hello.from();
         Peer peer = named(process.name());
-        if (hello.incarnation() != 0) {
-            reply(link, greeting(process, 0));
-            if (peer != null && peer.member.equals(process)) {
-                peer.onAlive(hello.incarnation());
-            }
+        greet(process, link);
+        if (peer != null && peer.member.equals(process)) {
+            peer.onAlive(hello.incarnation());
         }
         if (!process.name().equals(settings.name())
                 && !process.address().equals(hints.put(process.name(), process.address()))) {
             dialled = List.of();
+        }
+    }
+
+    void greet(Member process, Link link) {
+        reply(link, greeting(process, 0));
+    }
+
+    /** Greets every peer again if this node's roll or its proofs have changed. */
+    @SuppressWarnings("ReferenceEquality") // Every turn comes here.
+    void show(List<Lineage> latest) {
+        if (latest != proofs || !greetedAs.isSameRoll(membership.lineage())) {
+            proofs = latest;
+            greetedAs = membership.lineage();
+            peers.forEach(peer -> tell(peer.member.name(), greeting(peer.member, 0)));
         }
     }
 
@@ -199,7 +214,7 @@ final class Peers {
     }
 
     private PeerMessage.Hello greeting(Member to, long pair) {
-        return new PeerMessage.Hello(settings.groupStamp(), self, to.name(), pair, incarnation);
+        return new PeerMessage.Hello(settings.groupStamp(), self, to.name(), pair, incarnation, membership.lineage(), proofs);
     }
 
     private @Nullable Peer named(String name) {
@@ -285,9 +300,8 @@ final class Peers {
             PeerMessage message = PeerMessage.CODEC.decode(frame);
             if (message instanceof PeerMessage.Hello answer) {
                 reached = answer.incarnation();
-            } else {
-                listener.onMessage(member, link, message);
             }
+            listener.onMessage(member, link, message);
         }
 
         @Override

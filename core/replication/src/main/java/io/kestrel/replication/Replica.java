@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -92,6 +93,7 @@ public final class Replica implements Leadership {
             roles.current().onStall(nowNs);
         }
         lastCycleNs = nowNs;
+        roles.heedProofs();
         if (peers.hasStandIns()) {
             peers.reviewStandIns(roles.hasLeader(), nowNs);
         }
@@ -261,6 +263,16 @@ public final class Replica implements Leadership {
     @Override
     public void confirm(Runnable action) {
         ((Leader) roles.current()).confirm(action);
+    }
+
+    @Override
+    public Lineage lineage() {
+        return history.membership.lineageAt(history.commitIndex());
+    }
+
+    @Override
+    public void onProof(Lineage proof) {
+        roles.onProofs(List.of(proof));
     }
 
     /** Carries out an operator's request. Returns why not, or empty. A change of members is then in the log. */

@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import java.util.List;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
 import java.util.Map;
@@ -25,6 +27,7 @@ final class Roles {
     private int leaderlessTerms;
     private long electionsByAll;
     private boolean forced;
+    private boolean forked;
     private long answersFromIndex;
     private String waitingFor = "a leader";
 
@@ -79,6 +82,36 @@ final class Roles {
                 leader.runConfirmed();
             }
         }
+    }
+
+    void onProofs(List<Lineage> shown) {
+        shown.forEach(history.proofs::add);
+        heedProofs();
+    }
+
+    /** Gives up whatever this node has from an outdated roll, and passes on what it knows. */
+    void heedProofs() {
+        Proofs proofs = history.proofs;
+        if (!installer.isReplacing()) {
+            proofs.readLog();
+        }
+        peers.show(proofs.all());
+        if (role instanceof Leader && proofs.ruleOutThisNode()) {
+            stepDown("its log lacks a committed change of members");
+        }
+        if (proofs.doubtAdmission() && store.revokeAdmission()) {
+            platform.log("recovering, because the current members do not know its last leader");
+            follow(electionWaitNs());
+        }
+        boolean wasForked = forked;
+        forked = proofs.showFork(store.term());
+        if (forked && !wasForked) {
+            platform.log("ALARM: " + Proofs.FORKED);
+        }
+    }
+
+    boolean isForked() {
+        return forked;
     }
 
     /** Adopts a higher term. Returns whether the term is the current one. */

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Since;
 import java.util.List;
@@ -20,6 +21,6 @@ record Snapshot(
         long timeMs,
         List<Member> members,
         @Since(2) Agreement.Confirmed confirmed,
-        @Since(4) boolean binding) {
-    static final Snapshot NONE = new Snapshot("", 0, 0, 0, 0, List.of(), Agreement.Confirmed.NONE, false);
+        @Since(4) boolean binding, @Since(5) Lineage lineage) {
+    static final Snapshot NONE = new Snapshot("", 0, 0, 0, 0, List.of(), Agreement.Confirmed.NONE, false, Lineage.NONE);
 }

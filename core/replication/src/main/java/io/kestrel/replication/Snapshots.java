@@ -112,7 +112,7 @@ final class Snapshots {
                 timeMs,
                 roll.members(),
                 confirmed,
-                roll.binding());
+                roll.binding(), roll.lineage());
         Partial partial = begin();
         pace = new WritePace(platform);
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));

@@ -7,7 +7,8 @@ import org.agrona.DirectBuffer;
 
 /**
  * What a group replicates. Commands are applied on the loop or on its {@link #worker}. Every other
- * call is on the loop, and all but {@link #makeDurable} and {@link #onCommit} come only while that worker is idle.
+ * call is on the loop, and all but {@link #makeDurable}, {@link #startedRules} and {@link #onCommit} come only while
+ * that worker is idle.
  */
 public interface StateMachine {
     ComputeWorker worker();
@@ -49,6 +50,11 @@ public interface StateMachine {
      * It may differ only where that does, also between releases.
      */
     default long quickDigest() {
+        return 0;
+    }
+
+    /** The version of the rules that is in force, which every member therefore knows. It may wait for the worker. */
+    default int startedRules() {
         return 0;
     }
 

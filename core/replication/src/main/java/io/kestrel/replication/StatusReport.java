@@ -29,12 +29,15 @@ record StatusReport(Replica replica) {
                 replica.history.snapshots.valid().index(),
                 digest,
                 outputs,
-                inputs);
+                inputs).withAlarms(replica.roles.isForked() ? List.of(Proofs.FORKED) : List.of());
     }
 
     private String explain(String leader, String trouble) {
         if (replica.history.isDiskStuck(replica.platform.nanoTime())) {
             return "its disk, which is stuck";
+        }
+        if (replica.roles.isForked()) {
+            return "an operator to choose between two histories of its group";
         }
         if (replica.installer.isBusy()) {
             return "a snapshot and its untrimmed output from the leader";

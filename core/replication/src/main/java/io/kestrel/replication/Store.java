@@ -23,6 +23,7 @@ final class Store {
     private Ballot ballot;
     private Ballot syncedBallot;
     private boolean admitted;
+    private boolean admitting;
     private long syncedIndex;
     private long syncedSerial;
 
@@ -89,10 +90,23 @@ final class Store {
     /** Admits the node once it has durably given away its vote in this term, which it may have cast and forgotten. */
     void admit(String leader) {
         change(term(), votedFor().isEmpty() ? leader : votedFor(), false);
+        admitting = true;
         whenSynced(() -> {
-            admitted = true;
+            admitted |= admitting;
+            admitting = false;
             testify();
         });
+    }
+
+    /** Takes back an admission, even one that is under way. Returns whether there was one. */
+    boolean revokeAdmission() {
+        if (!admitted && !admitting) {
+            return false;
+        }
+        admitted = false;
+        admitting = false;
+        witness.clear();
+        return true;
     }
 
     /** Runs an action once everything so far is on disk. */

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Scratchpad;
 import java.io.IOException;
@@ -62,7 +63,7 @@ public final class Transplant {
                 old.timeMs(),
                 List.of(),
                 Agreement.Confirmed.NONE,
-                false);
+                false, Lineage.NONE);
         SnapshotFile.write(dataFolder, head, edit.apply(source.image()));
         new Witness(pad).clear();
         StoreLoader.format(settings, dataFolder, pad);

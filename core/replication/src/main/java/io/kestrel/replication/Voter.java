@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers candidates. A recovering node answers too, but says that it is one, and then counts only among all. */
 final class Voter {
-    private record Question(Member from, Link link, PeerMessage.AskVote ask, long heardNs) {}
+    private record Question(Member from, Link link, PeerMessage.AskVote ask, boolean ruledOut, long heardNs) {}
 
     private final Platform platform;
     private final Settings settings;
@@ -31,11 +31,16 @@ final class Voter {
         this.store = history.store;
     }
 
-    void onAsk(Member candidate, Link link, PeerMessage.AskVote ask) {
+    /** A log that is {@code ruledOut} by the {@link Proofs} counts as worse than any, however it ends. */
+    void onAsk(Member candidate, Link link, PeerMessage.AskVote ask, boolean ruledOut) {
+        if (history.proofs.showFork(ask.term()) || (ruledOut && !ask.pre())) {
+            reply(link, ask, false, List.of());
+            return;
+        }
         String from = candidate.name();
-        int logOrder = ask.compareLog(history.log.lastTerm(), history.log.lastIndex());
+        int logOrder = ruledOut ? -1 : ask.compareLog(history.log.lastTerm(), history.log.lastIndex());
         if (ask.pre()) {
-            lastPreVote = new Question(candidate, link, ask, platform.nanoTime());
+            lastPreVote = new Question(candidate, link, ask, ruledOut, platform.nanoTime());
             Optional<Member> rival = history.membership.rivalOf(candidate).filter(member -> logOrder < 0);
             roles.absentees.onPreVote(candidate, ask);
             reply(
@@ -65,19 +70,18 @@ final class Voter {
     void onLeaderLost() {
         Question last = lastPreVote;
         if (last != null && platform.nanoTime() - last.heardNs < settings.heartbeatNs()) {
-            onAsk(last.from, last.link, last.ask);
+            onAsk(last.from, last.link, last.ask, last.ruledOut);
         }
     }
 
-    /** An election by all needs every pre-vote, so the vote itself is not checked. An older release names no electorate. */
+    /** An election by all needs every pre-vote, so the vote itself is not checked. */
     private boolean fitsFile(Member candidate, PeerMessage.AskVote ask) {
-        boolean unnamed = ask.electorate().isEmpty();
-        if ((roles.absentees.isJustFormatted() || (unnamed && !store.isAdmitted()))
+        if (roles.absentees.isJustFormatted()
                 && !settings.members().contains(candidate)) {
             return false;
         }
         return roles.absentees
-                .awaited(unnamed ? peers.members() : ask.electorate(), ask.lastTerm(), ask.lastIndex())
+                .awaited(ask.electorate(), ask.lastTerm(), ask.lastIndex())
                 .isEmpty();
     }
 

@@ -150,6 +150,11 @@ public final class Host implements StateMachine {
     }
 
     @Override
+    public int startedRules() {
+        return machine().rules().started();
+    }
+
+    @Override
     public Image image() {
         buffers.mark();
         Image head = Image.of(positions().sealed());

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
 import java.io.IOException;
 
@@ -19,7 +20,7 @@ public final class OlderSnapshot {
                     head.timeMs(),
                     head.members(),
                     head.confirmed(),
-                    false);
+                    false, Lineage.NONE);
             SnapshotFile.write(disk, older, source.image());
         }
     }

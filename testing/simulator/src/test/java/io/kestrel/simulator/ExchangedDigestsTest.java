@@ -35,6 +35,8 @@ class ExchangedDigestsTest {
         tradeFor(afterMs);
         scenario.forgetHistory();
 
+        // The leader learns of no difference, so the follower must see it for itself.
+        scenario.world.network().cut(List.of(follower.host()), List.of(leader.host()));
         DivergenceTest.inventMoney(follower);
         tradeFor(NOTICED_WITHIN_MS);
         leader.host().crash();
@@ -44,6 +46,7 @@ class ExchangedDigestsTest {
         assertThat(scenario.statusOf(third).appliedIndex())
                 .isLessThan(scenario.statusOf(third).commitIndex() - 100);
         assertThat(scenario.logOf(follower)).noneMatch(line -> line.startsWith("leading"));
+        scenario.world.network().mendAll();
         leader.host().start();
         third.host().setStepNs(0);
         scenario.awaitLog(follower, "has diverged");

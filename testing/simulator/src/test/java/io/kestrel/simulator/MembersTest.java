@@ -415,8 +415,8 @@ class MembersTest {
         site.await("the founder leads", founder::leads);
         SimDisk.Backup alone = founder.host.disk().backup();
         founder.file = file("d1", "e1", "f1");
-        Machine e = join(founder, "e1");
-        Machine f = join(founder, "f1");
+        Machine e = join(site, founder, "e1");
+        Machine f = join(site, founder, "f1");
         swapDisk(founder, alone);
         site.world.network().cut(List.of(e.host, f.host), List.of(founder.host));
 
@@ -504,10 +504,10 @@ class MembersTest {
         c.file = file("a2", "b2", "c1");
         a.host.cutPower();
         change(c, b, c);
-        Machine nextA = join(c, "a2");
+        Machine nextA = join(site, c, "a2");
         swapDisk(b, ofB);
         change(c, nextA, c);
-        List<Machine> successors = List.of(nextA, join(c, "b2"));
+        List<Machine> successors = List.of(nextA, join(site, c, "b2"));
         successors.forEach(machine -> machine.host.cutPower());
         return successors;
     }
@@ -520,8 +520,8 @@ class MembersTest {
         c.host.cutPower();
         a.file = file("a1", "b1", "c1", "d1", "e1");
         b.file = a.file;
-        Machine d = join(b, "d1");
-        Machine e = join(b, "e1");
+        Machine d = join(site, b, "d1");
+        Machine e = join(site, b, "e1");
         Stream.of(d, e).forEach(machine -> machine.host.cutPower());
         swapDisk(a, ofA);
         swapDisk(b, ofB);
@@ -570,13 +570,13 @@ class MembersTest {
                 .isFalse();
     }
 
-    private static void swapDisk(Machine machine, SimDisk.Backup disk) {
+    static void swapDisk(Machine machine, SimDisk.Backup disk) {
         machine.host.cutPower();
         machine.host.disk().restore(disk, "another disk");
     }
 
     /** Starts an empty node with the leader's file, and makes it a member. */
-    private Machine join(Machine leader, String host) {
+    static Machine join(Site site, Machine leader, String host) {
         Machine joiner = site.new Machine(host, leader.file).start();
         invite(leader, joiner);
         site.world.runFor(3 * World.SECONDS);

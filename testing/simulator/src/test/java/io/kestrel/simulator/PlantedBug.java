@@ -136,6 +136,36 @@ enum PlantedBug {
             "log.lastIndex(), startNs)",
             "log.lastIndex(), platform.nanoTime())",
             () -> new FailoverTest().norDoesAddingAFourth()),
+    OLD_ROLL_IS_FOLLOWED(
+            "replication/Inbox",
+            "caller != null && history",
+            "false && history",
+            () -> new OldRollTest().aMemberDoesNotFollowItsLeader()),
+    OLD_ROLL_LEADS_ON(
+            "replication/Candidate",
+            "&& !history.proofs.ruleOutThisNode()",
+            "",
+            () -> new OldRollTest().itsLeaderIsStoppedByTheMembersWhateverItsTermAndNobodyLosesAnEntry(false)),
+    ROLL_LOST_IN_A_SNAPSHOT(
+            "replication/Membership",
+            "snapshot.lineage()",
+            "Lineage.NONE",
+            () -> new OldRollTest().itsLeaderIsStoppedByTheMembersWhateverItsTermAndNobodyLosesAnEntry(true)),
+    FORK_IS_OVERWRITTEN(
+            "replication/Inbox",
+            "|| history.proofs.showFork(term)",
+            "",
+            () -> new OldRollTest().itsLeaderIsStoppedByTheMembersWhateverItsTermAndNobodyLosesAnEntry(false)),
+    OLD_ROLL_ADMITS(
+            "replication/Roles",
+            "proofs.doubtAdmission() &&",
+            "false &&",
+            () -> new OldRollTest().whoeverItAdmittedDoesNotHelpToElectAMemberThatLags(40)),
+    LAGGING_MEMBER_LOSES_ITS_VOTE(
+            "protocol/Lineage",
+            "|| reigns.contains(last(earlier.reigns))",
+            "",
+            () -> new OldRollTest().aMemberThatMerelyMissedTwoChangesKeepsItsVote()),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/Membership",
             "commitIndex >= joinedAt ||",

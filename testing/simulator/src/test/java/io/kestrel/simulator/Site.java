@@ -86,8 +86,12 @@ final class Site {
         private @Nullable Node node;
 
         Machine(String hostName, ClusterConfig firstFile) {
+            this(hostName.substring(0, 1), hostName, firstFile);
+        }
+
+        Machine(String name, String hostName, ClusterConfig firstFile) {
             file = firstFile;
-            member = new Member(hostName.substring(0, 1), new Address(hostName, 1));
+            member = new Member(name, new Address(hostName, 1));
             Key key = new Key(new Identity(Scope.NODE, member.name(), 0), "");
             host = requireNonNull(hosts.get(hostName));
             programs.put(
