@@ -51,7 +51,9 @@ public record Lineage(long origin, long count, List<Mark> changes, List<Mark> re
                 origin,
                 count - 1,
                 changes.subList(0, changes.size() - 1),
-                reigns.stream().filter(reign -> reign.term <= last(changes).term).toList());
+                reigns.stream()
+                        .filter(reign -> reign.term <= last(changes).term)
+                        .toList());
     }
 
     /** Whether this proof rules out a leader of that lineage and term. A forced admission may give up any change. */

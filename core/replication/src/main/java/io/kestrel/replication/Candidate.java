@@ -106,7 +106,9 @@ final class Candidate implements Role {
     }
 
     private boolean isEnough(Map<String, PeerMessage.Standing> grants) {
-        return grants.containsKey(settings.name()) && !history.proofs.ruleOutThisNode() && (isMajority(grants) || isUnanimous(grants));
+        return grants.containsKey(settings.name())
+                && !history.proofs.ruleOutThisNode()
+                && (isMajority(grants) || isUnanimous(grants));
     }
 
     private boolean isMajority(Map<String, PeerMessage.Standing> grants) {

@@ -1,12 +1,13 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OldRelease;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,8 @@ public final class Inbox {
                 callers.put(link, new Caller(from.process, from.pair, again.lineage()));
             }
             onMessage(from.process, link, message);
+        } else if (message instanceof PeerMessage.Hello hello && hello.incarnation() == 0) {
+            throw new MalformedException(OldRelease.refusal(hello.from().name()));
         } else if (message instanceof PeerMessage.Hello hello
                 && hello.group().equals(settings.groupStamp())
                 && hello.to().equals(settings.name())) {
@@ -106,7 +109,9 @@ public final class Inbox {
                 ((Follower) roles.current()).onAppend(from, link, append);
             }
         } else if (message instanceof PeerMessage.Commit commit) {
-            if (commit.term() == history.term() && !isRuledOut(sender, link, commit.term()) && roles.current() instanceof Follower follower) {
+            if (commit.term() == history.term()
+                    && !isRuledOut(sender, link, commit.term())
+                    && roles.current() instanceof Follower follower) {
                 follower.onCommit(commit);
             }
         } else if (message instanceof PeerMessage.Ack ack) {

@@ -1,7 +1,7 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.metrics.Metric;
@@ -441,7 +441,8 @@ final class Leader implements Role {
             }
         }
 
-        long index = append(Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members, true, lineageOf(members))));
+        long index = append(
+                Entry.MEMBERS, Membership.Roll.CODEC.encode(new Membership.Roll(members, true, lineageOf(members))));
         peers.follow(false);
         return noteCheck(index);
     }
@@ -452,7 +453,9 @@ final class Leader implements Role {
         Lineage last = log.lastIndex() == 0 ? Lineage.foundedBy(history.incarnation) : history.membership.lineage();
         Lineage led = log.lastTerm() < history.term() ? last.withReign(mark) : last;
         boolean changes = !Set.copyOf(members).equals(Set.copyOf(history.membership.current()));
-        return changes && (last.count() > 0 || applier.startedRules() >= Lineage.SINCE_RULES) ? led.withChange(mark) : led;
+        return changes && (last.count() > 0 || applier.startedRules() >= Lineage.SINCE_RULES)
+                ? led.withChange(mark)
+                : led;
     }
 
     private long appendCheck() {

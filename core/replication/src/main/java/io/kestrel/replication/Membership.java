@@ -1,9 +1,9 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Since;
 import java.util.List;
@@ -19,7 +19,10 @@ final class Membership {
      * @param binding whether only the process at a member's address is that member. Before release 0.4.0 a member could
      *     move without an entry, so the addresses in those releases' rolls may be outdated
      */
-    record Roll(List<Member> members, @Since(4) boolean binding, @Since(5) Lineage lineage) {
+    record Roll(
+            List<Member> members,
+            @Since(4) boolean binding,
+            @Since(5) Lineage lineage) {
         static final Codec<Roll> CODEC = Codec.of(Roll.class);
     }
 
@@ -136,7 +139,9 @@ final class Membership {
         current =
                 byIndex.isEmpty() ? configured : byIndex.lastEntry().getValue().members();
         binding = !byIndex.isEmpty() && byIndex.lastEntry().getValue().binding();
-        lineage = byIndex.isEmpty() ? Lineage.NONE : byIndex.lastEntry().getValue().lineage();
+        lineage = byIndex.isEmpty()
+                ? Lineage.NONE
+                : byIndex.lastEntry().getValue().lineage();
         joinedAt = 0;
         long sinceIndex = 0;
         for (var earlier : byIndex.descendingMap().entrySet()) {

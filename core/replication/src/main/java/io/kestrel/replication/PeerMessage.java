@@ -1,7 +1,7 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Since;
@@ -27,7 +27,10 @@ public sealed interface PeerMessage {
             Member from,
             String to,
             @Since(2) long pair,
-            @Since(4) long incarnation, @Since(5) Lineage lineage, @Since(5) List<Lineage> proofs) implements PeerMessage {}
+            @Since(4) long incarnation,
+            @Since(5) Lineage lineage,
+            @Since(5) List<Lineage> proofs)
+            implements PeerMessage {}
 
     /**
      * A pre-vote changes nothing. {@code campaign} keeps replies to a forgotten campaign from counting.

@@ -1,14 +1,16 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Dialer;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -214,7 +216,8 @@ final class Peers {
     }
 
     private PeerMessage.Hello greeting(Member to, long pair) {
-        return new PeerMessage.Hello(settings.groupStamp(), self, to.name(), pair, incarnation, membership.lineage(), proofs);
+        return new PeerMessage.Hello(
+                settings.groupStamp(), self, to.name(), pair, incarnation, membership.lineage(), proofs);
     }
 
     private @Nullable Peer named(String name) {
@@ -262,7 +265,7 @@ final class Peers {
         private boolean waiting;
         private long askedNs;
 
-        /** The incarnation at the other end of the link, or 0 if it has not said. */
+        /** The incarnation at the other end of the link, or 0 until it has answered the greeting. */
         private long reached;
 
         Peer(Member member) {
@@ -300,6 +303,8 @@ final class Peers {
             PeerMessage message = PeerMessage.CODEC.decode(frame);
             if (message instanceof PeerMessage.Hello answer) {
                 reached = answer.incarnation();
+            } else if (reached == 0) {
+                throw new MalformedException(OldRelease.refusal(member.name()));
             }
             listener.onMessage(member, link, message);
         }

@@ -71,7 +71,9 @@ final class Proofs {
     /** Whether this node has committed entries that it would lose to any leader of this term. */
     boolean showFork(long term) {
         return ruleOut(history.membership.lineage(), term)
-                && againstThisNode(term).anyMatch(proof -> proof.disowns(committed) || (committed.count() > 0 && !proof.covers(committed)));
+                && againstThisNode(term)
+                        .anyMatch(proof ->
+                                proof.disowns(committed) || (committed.count() > 0 && !proof.covers(committed)));
     }
 
     private Stream<Lineage> againstThisNode(long term) {

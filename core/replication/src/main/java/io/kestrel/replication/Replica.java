@@ -1,11 +1,11 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;

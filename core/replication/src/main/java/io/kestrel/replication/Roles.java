@@ -1,9 +1,9 @@
 package io.kestrel.replication;
 
-import java.util.List;
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.Lineage;
+import java.util.List;
 import java.util.Map;
 
 /** Holds a replica's role, and makes every change of role or term. */

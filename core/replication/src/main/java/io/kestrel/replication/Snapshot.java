@@ -21,6 +21,7 @@ record Snapshot(
         long timeMs,
         List<Member> members,
         @Since(2) Agreement.Confirmed confirmed,
-        @Since(4) boolean binding, @Since(5) Lineage lineage) {
+        @Since(4) boolean binding,
+        @Since(5) Lineage lineage) {
     static final Snapshot NONE = new Snapshot("", 0, 0, 0, 0, List.of(), Agreement.Confirmed.NONE, false, Lineage.NONE);
 }

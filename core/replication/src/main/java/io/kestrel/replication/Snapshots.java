@@ -112,7 +112,8 @@ final class Snapshots {
                 timeMs,
                 roll.members(),
                 confirmed,
-                roll.binding(), roll.lineage());
+                roll.binding(),
+                roll.lineage());
         Partial partial = begin();
         pace = new WritePace(platform);
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));

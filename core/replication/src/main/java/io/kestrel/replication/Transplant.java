@@ -1,8 +1,8 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.protocol.Lineage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -63,7 +63,8 @@ public final class Transplant {
                 old.timeMs(),
                 List.of(),
                 Agreement.Confirmed.NONE,
-                false, Lineage.NONE);
+                false,
+                Lineage.NONE);
         SnapshotFile.write(dataFolder, head, edit.apply(source.image()));
         new Witness(pad).clear();
         StoreLoader.format(settings, dataFolder, pad);

@@ -76,8 +76,7 @@ final class Voter {
 
     /** An election by all needs every pre-vote, so the vote itself is not checked. */
     private boolean fitsFile(Member candidate, PeerMessage.AskVote ask) {
-        if (roles.absentees.isJustFormatted()
-                && !settings.members().contains(candidate)) {
+        if (roles.absentees.isJustFormatted() && !settings.members().contains(candidate)) {
             return false;
         }
         return roles.absentees

@@ -339,6 +339,12 @@ public final class BusMachine implements Machine {
         return sealed().getInt(0);
     }
 
+    /** What an order changes here is all in the outboxes, which are compared anyway. */
+    @Override
+    public long quickDigest() {
+        return 0;
+    }
+
     @Override
     public Image image() {
         return Image.of(sealed());

@@ -1,7 +1,7 @@
 package io.kestrel.replication;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.Disk;
+import io.kestrel.protocol.Lineage;
 import java.io.IOException;
 
 /** Takes from a stopped node's snapshot what release 0.3.0 would not have written of its roll. */
@@ -20,7 +20,8 @@ public final class OlderSnapshot {
                     head.timeMs(),
                     head.members(),
                     head.confirmed(),
-                    false, Lineage.NONE);
+                    false,
+                    Lineage.NONE);
             SnapshotFile.write(disk, older, source.image());
         }
     }

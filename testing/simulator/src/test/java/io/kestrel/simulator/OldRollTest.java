@@ -43,8 +43,11 @@ class OldRollTest {
         members.forEach(Machine::start);
 
         site.await("the members have a leader", () -> members.stream().anyMatch(Machine::leads));
-        assertNever("the founder leads or follows", () -> !founder.status().leader().isEmpty());
-        assertThat(members).anyMatch(Machine::leads).allMatch(member -> member.status().members().size() == 3);
+        assertNever(
+                "the founder leads or follows", () -> !founder.status().leader().isEmpty());
+        assertThat(members)
+                .anyMatch(Machine::leads)
+                .allMatch(member -> member.status().members().size() == 3);
         assertThat(founder.status().role()).isEqualTo("recovering");
         assertThat(founder.status().waitingFor()).contains("two histories");
         assertThat(founder.status().members()).containsExactly(founder.member);
@@ -60,20 +63,25 @@ class OldRollTest {
         List<Machine> members = grow();
         Machine b = members.get(0);
         // Once the founder has left, nobody dials it, and so it learns nothing before it sends its log.
-        assertThat(founder.control(call -> new NodeMessage.TransferLeadership(call, "b"))).isCompleted();
+        assertThat(founder.control(call -> new NodeMessage.TransferLeadership(call, "b")))
+                .isCompleted();
         site.await("b leads", b::leads);
         site.world.runFor(World.SECONDS);
-        assertThat(b.control(call -> new NodeMessage.ChangeMembers(call, List.of(b.member, members.get(1).member)))).isCompleted();
+        assertThat(b.control(call -> new NodeMessage.ChangeMembers(call, List.of(b.member, members.get(1).member))))
+                .isCompleted();
         members.get(1).host.crash();
         goBack(5);
         long term = b.status().term();
         long lastIndex = b.status().lastIndex();
 
-        assertThat(founder.control(call -> new NodeMessage.Invite(call, b.member))).isCompleted();
+        assertThat(founder.control(call -> new NodeMessage.Invite(call, b.member)))
+                .isCompleted();
 
         assertNever("the member follows", () -> !b.status().leader().isEmpty());
         assertThat(b.status().lastIndex()).isEqualTo(lastIndex);
-        assertThat(b.status().term()).isEqualTo(term).isLessThan(founder.status().term());
+        assertThat(b.status().term())
+                .isEqualTo(term)
+                .isLessThan(founder.status().term());
         assertThat(founder.leads()).isFalse();
     }
 
@@ -116,8 +124,12 @@ class OldRollTest {
         members.forEach(member -> member.host.crash());
         goBack(0);
         founder.file = file("a1", "d1", "e1", "f1");
-        List<Machine> others = Stream.of("d1", "e1", "f1").map(host -> join(site, founder, host)).toList();
-        List<Machine> all = Stream.of(List.of(founder), members, others).flatMap(List::stream).toList();
+        List<Machine> others = Stream.of("d1", "e1", "f1")
+                .map(host -> join(site, founder, host))
+                .toList();
+        List<Machine> all = Stream.of(List.of(founder), members, others)
+                .flatMap(List::stream)
+                .toList();
 
         members.forEach(Machine::start);
         site.world.runFor(World.SECONDS);
