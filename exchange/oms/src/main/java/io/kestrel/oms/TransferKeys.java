@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.DatedKey;
 import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
@@ -18,7 +19,7 @@ import java.util.Optional;
 
 /**
  * Makes a transfer take effect once. The latest keys are held with their answers. Older ones move to a filter, and a
- * transfer whose key it may hold is refused, unless the key was issued after all that have moved there.
+ * transfer whose key it may hold is refused, unless it is a {@link DatedKey} that is later than all that have moved there.
  */
 final class TransferKeys {
     /** How far a sender's clock may be ahead of the log's. */
@@ -30,6 +31,12 @@ final class TransferKeys {
     private static final int MAX_CHARS = 128;
     private static final char UNDECODED = '\uFFFD';
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
+
+    /** How many rows one transfer looks at for a key whose time has passed. */
+    private static final int MAX_PASSED_OVER = 1 << 16;
+
+    /** In place of a time of issue, for a key of which no copy can skip the filter. */
+    private static final long ALWAYS_FILTERED = -1;
 
     private static final int CONTENT = 0;
     private static final int AUDIT_INDEX = 1;
@@ -96,18 +103,20 @@ final class TransferKeys {
             return;
         }
         requireUnused(transfer, timeMs);
-        makeRoom();
+        makeRoom(timeMs);
         int row = insert(key, transfer);
         uses.grow(row + 1);
         uses.set(row, -timeMs);
-        boolean early = transfer.issuedMs() > timeMs + SKEW_MS;
+        long issuedMs = issuedMs(transfer);
+        boolean early = issuedMs > timeMs + SKEW_MS;
         if (state.venue.hasRules4()) {
             issues.grow(row + 1);
-            issues.set(row, early ? 0 : Math.max(0, transfer.issuedMs()));
+            long undated = state.venue.hasRules5() ? ALWAYS_FILTERED : 0;
+            issues.set(row, early || issuedMs <= 0 ? undated : issuedMs);
         }
         if (early) {
             premature.add(
-                    key, transfer.issuedMs(), RecordShare.FORGOTTEN_KEYS.bytes(state.capacities) / PREMATURE_SHARE);
+                    key, issuedMs, RecordShare.FORGOTTEN_KEYS.bytes(state.capacities) / PREMATURE_SHARE);
         }
         refuseIf(early, "the key's time of issue is in the future");
         checks.run();
@@ -149,26 +158,33 @@ final class TransferKeys {
                 storedReply(garbled).filter(OmsReply.Done.class::isInstance).isPresent(),
                 "0.1.0 applied the same movements under a key that may be this one, with its non-ASCII characters lost; "
                         + "look it up in the audit trail, and if it was another transfer, use another key");
-        boolean recent = transfer.issuedMs() > forgotten.latestUseMs() + SKEW_MS
-                && transfer.issuedMs() <= timeMs + SKEW_MS
-                && (transfer.issuedMs() > premature.latestUseMs()
+        long issuedMs = issuedMs(transfer);
+        // One from the future goes on to be used up. If the filter refused it, a copy would pass once its time had come.
+        boolean recent = issuedMs > forgotten.latestUseMs() + SKEW_MS
+                && (state.venue.hasRules5() || issuedMs <= timeMs + SKEW_MS)
+                && (issuedMs > premature.latestUseMs()
                         || !premature.mayHold(Fingerprint.of(transfer.key())));
         refuseIf(
                 !recent
                         && (forgotten.mayHold(Fingerprint.of(transfer.key()))
                                 || forgotten.mayHold(Fingerprint.of(garbled.key()))),
                 "this key may have been used long ago, and its answer is no longer held; look it up in the ledger, "
-                        + "or if it is new, say when it was issued");
-        // A retry may name a later time than it should.
+                        + (state.venue.hasRules5() ? "and if it is not there, use a new key that begins with its time, such as @1799390000000-wire-17" : "or if it is new, say when it was issued"));
+        // Before the fifth rules a retry could name a later time, and a key could look dated by chance.
         refuseIf(
                 state.venue.hasRules4() && forgotten.surelyHolds(Fingerprint.of(transfer.key())),
                 "this key was used with another time of issue, and its answer is no longer held; look it up in the ledger");
     }
 
-    private void makeRoom() {
+    /** Zero if the key has no time. */
+    private long issuedMs(Transfer transfer) {
+        return state.venue.hasRules5() ? DatedKey.timeMs(transfer.key()) : transfer.issuedMs();
+    }
+
+    private void makeRoom(long timeMs) {
         long rows = Math.max(1, RecordShare.TRANSFER_KEYS.bytes(state.capacities) / ROW_BYTES);
         if (keys.size() >= rows) {
-            int row = (int) (hand.get(0) % keys.size()) + 1;
+            int row = nextToForget(timeMs);
             hand.set(0, row);
             forgotten.add(
                     new Fingerprint(keys.key1(row), keys.key2(row)),
@@ -176,6 +192,20 @@ final class TransferKeys {
                     RecordShare.FORGOTTEN_KEYS.bytes(state.capacities));
             keys.remove(row);
         }
+    }
+
+    /** Passes over keys from a fast clock: once such a one is forgotten, new keys meet the filter until its time has come. */
+    private int nextToForget(long timeMs) {
+        int oldest = (int) (hand.get(0) % keys.size()) + 1;
+        if (state.venue.hasRules5()) {
+            for (int step = 0; step < Math.min(keys.size(), MAX_PASSED_OVER); step++) {
+                int row = (oldest - 1 + step) % keys.size() + 1;
+                if (row >= issues.length() || issues.get(row) < timeMs) {
+                    return row;
+                }
+            }
+        }
+        return oldest;
     }
 
     /** The time under which a key is forgotten: no copy of it names a time of issue over {@link #SKEW_MS} later. */

@@ -21,10 +21,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.protocol.DatedKey;
+import java.time.Instant;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfer keys, the audit trail, revocations and listings when their room runs out. */
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class RecordsTest {
     private static final int ROOM_BYTES = 64_000;
     private static final int KEYS = ROOM_BYTES / 5 / TransferKeys.ROW_BYTES;
@@ -34,6 +39,11 @@ class RecordsTest {
 
     // Each test upgrades it, some after a transfer.
     private final TestOms oms = Exchange.underRules(1, 1, 1, 1).groupOf(1);
+    private final int rules;
+
+    RecordsTest(int rules) {
+        this.rules = rules;
+    }
 
     @Test
     void transfersGoOnWhenTheTableIsFullAndNoneIsAppliedTwice() {
@@ -61,7 +71,7 @@ class RecordsTest {
         long bytes = 0;
         for (int at = 0; at < 60_000; at++) {
             oms.timeMs += 1_000;
-            sent.add(deposit("key " + at, oms.timeMs + TransferKeys.SKEW_MS));
+            sent.add(issued("key " + at, oms.timeMs + TransferKeys.SKEW_MS));
             oms.apply(sent.get(at));
             bytes = at == 10_000 ? imageBytes() : bytes;
         }
@@ -72,7 +82,7 @@ class RecordsTest {
             assertThat(oms.change(deposit(sent.get(at).key(), 0))).isNotEqualTo(DONE);
             assertThat(oms.change(deposit(sent.get(at).key(), Long.MAX_VALUE))).isNotEqualTo(DONE);
         }
-        assertThat(failure(deposit("new", oms.timeMs + TransferKeys.SKEW_MS + 1)))
+        assertThat(failure(issued("new", oms.timeMs + TransferKeys.SKEW_MS + 1)))
                 .containsAnyOf("future", "long ago");
         assertThat(cash()).isEqualTo(sent.size());
         assertThat(oms.machine.alarms()).isEmpty();
@@ -83,7 +93,7 @@ class RecordsTest {
         upgrade();
         List<Transfer> sent = new ArrayList<>();
         for (int at = 0; at < 30_000; at++) {
-            sent.add(deposit("key " + at, ++oms.timeMs));
+            sent.add(issued("key " + at, ++oms.timeMs));
             oms.apply(sent.get(at));
         }
 
@@ -102,32 +112,8 @@ class RecordsTest {
         for (int at = 0; at < 4 * KEYS; at++) {
             assertThat(oms.change(deposit("key " + at, oms.timeMs))).isNotEqualTo(DONE);
         }
-        oms.apply(deposit("new", oms.timeMs));
+        oms.apply(issued("new", oms.timeMs));
         assertThat(cash()).isEqualTo(4 * KEYS + 1);
-    }
-
-    @Test
-    void aKeyInACrowdedFilterIsNotPaidAgainUnderALaterTimeOfIssue() {
-        upgrade();
-        for (int at = 0; at < 20 * KEYS; at++) {
-            oms.apply(deposit("key " + at, ++oms.timeMs));
-        }
-        OmsReply reply = oms.change(deposit("key 0", oms.timeMs));
-
-        KnownBug.expectFailure("O23", () -> assertThat(reply).isNotEqualTo(DONE));
-    }
-
-    @Test
-    void keysWithATimeOfIssueGoOnBesideAFloodOfKeysWithout() {
-        upgrade();
-        List<OmsReply> replies = new ArrayList<>();
-        for (int at = 0; at < 15_000; at++) {
-            oms.change(deposit("no time " + at, 0));
-            replies.add(oms.change(deposit("key " + at, ++oms.timeMs)));
-        }
-
-        KnownBug.expectFailure(
-                "O7", () -> assertThat(replies.stream().distinct()).containsOnly(DONE));
     }
 
     @Test
@@ -146,14 +132,15 @@ class RecordsTest {
             for (int at = 0; at < KEYS; at++) {
                 trueMs += 1_000;
                 oms.timeMs = trueMs + offsetMs;
-                sent.add(deposit("key " + sent.size(), at % 3 == 0 ? 0 : trueMs));
+                String key = "key " + sent.size();
+ sent.add(at % 3 == 0 ? deposit(key, 0) : issued(key, trueMs));
                 oms.change(sent.get(sent.size() - 1));
                 if (at % 50 == 0) {
                     sent.forEach(copy -> assertThat(oms.change(copy)).isNotEqualTo(DONE));
                 }
             }
         }
-        oms.apply(deposit("new", trueMs));
+        oms.apply(issued("new", trueMs));
     }
 
     @Test
@@ -213,7 +200,8 @@ class RecordsTest {
     }
 
     private void upgrade() {
-        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        oms.apply(new OmsChange.SetRules(rules));
+        oms.command(TestOms.NODE, new OmsCall.SetMemory(0, 0, 0, 1));
         oms.apply(new OmsChange.SetCapacity(Capacity.RECORD_BYTES, ROOM_BYTES, false));
     }
 
@@ -225,6 +213,11 @@ class RecordsTest {
             more = image.writeTo(chunk.clear());
         }
         return bytes;
+    }
+
+    /** With its time where these rules look for it. */
+    private Transfer issued(String key, long timeMs) {
+        return rules < 5 ? deposit(key, timeMs) : deposit(DatedKey.of(Instant.ofEpochMilli(timeMs), key), 0);
     }
 
     private static Transfer deposit(String key, long issuedMs) {

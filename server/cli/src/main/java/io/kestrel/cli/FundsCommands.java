@@ -38,27 +38,16 @@ final class FundsCommands {
                 names = "--id",
                 paramLabel = "TEXT",
                 required = true,
-                description = "Your reference. The same one is applied once, however often it is sent.")
+                description = "Your reference. The same one is applied once, however often it is sent. " + "One that begins with the Unix milliseconds at which you made it, such as " + "@1799390000000-wire-17, is not mistaken for one of many millions of old ones.")
         private String id;
-
-        @Option(
-                names = "--issued",
-                paramLabel = "TIME",
-                description = "When the ID was made, such as 2027-01-06T09:30:00Z; the same in every retry. "
-                        + "It keeps a new ID from being mistaken for one of many millions of old ones.")
-        private Instant issued = Instant.EPOCH;
 
         void move(Cluster cluster, int sign) {
             if (amount < 1) {
                 throw new IllegalArgumentException("--amount must be above 0, not " + amount);
             }
-            if (issued.isBefore(Instant.ofEpochMilli(Long.MIN_VALUE))
-                    || issued.isAfter(Instant.ofEpochMilli(Long.MAX_VALUE))) {
-                throw new IllegalArgumentException("--issued is out of range: " + issued);
-            }
             var movement = new OmsChange.Movement(account, asset, sign * amount);
             boolean repeated = cluster.venue()
-                    .transfer(new OmsChange.Transfer(id, List.of(movement), issued.toEpochMilli()))
+                    .transfer(new OmsChange.Transfer(id, List.of(movement)))
                     .repeated();
             System.out.println(repeated ? "already done" : "done");
         }

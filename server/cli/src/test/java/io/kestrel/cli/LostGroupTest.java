@@ -33,8 +33,6 @@ class LostGroupTest {
                 Cluster cluster = local.open();
                 TestTrader trader = new TestTrader(
                         cluster, Keys.parse(local.ok("key trade 2").get(0)))) {
-            local.run("deposit --account 2 --asset 0 --amount 1 --id late --issued +999999999-01-01T00:00:00Z")
-                    .failedWith(2, "out of range");
             List<OmsClient> groups = cluster.venue().groups();
             groups.get(1).transfer(deposit("paid"), groups);
             local.ok("stop oms-1-a");
