@@ -69,7 +69,7 @@ class Probes:
     def revoke(self, crash_leader):
         self.revoked_keys = [self._key(REVOKED, serial) for serial in (1, 2)]
         with self._resting("the key was revoked", self.revoked_keys[1]) as (visitor, _):
-            self.cluster.run("revoke", "trade", REVOKED)
+            self.cluster.run("revoke", "trade", REVOKED, "--none-elsewhere")
             crash_leader()
             self.record.revoked.append(("at once", "its session", visitor.await_end()))
         self.record.revoked += self.try_keys("after a failover", self.revoked_keys)

@@ -30,7 +30,7 @@ class Restorer:
         self._trade()
         self._pay()
         for account in (PAYOUT.account, PAYOUT.account + 1):
-            cluster.run("revoke", "trade", account)
+            cluster.run("revoke", "trade", account, "--none-elsewhere")
         lost = self._rows_after(lambda stream: len(self.record.tails[stream]))
         before = readers.ledgers(cluster, self.record.layout)
 
@@ -62,7 +62,7 @@ class Restorer:
         survivor, *lost = cluster.members(f"oms-{self.record.layout.group_of(LEAKED)}")
         self._await_caught_up(survivor)
         cluster.kill([survivor])
-        cluster.run("revoke", "trade", LEAKED)
+        cluster.run("revoke", "trade", LEAKED, "--none-elsewhere")
         self._drain()
         # A gateway that went on running would remember the key by itself.
         cluster.kill([*lost, *cluster.members("gateway")])

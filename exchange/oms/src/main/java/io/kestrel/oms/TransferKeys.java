@@ -115,8 +115,7 @@ final class TransferKeys {
             issues.set(row, early || issuedMs <= 0 ? undated : issuedMs);
         }
         if (early) {
-            premature.add(
-                    key, issuedMs, RecordShare.FORGOTTEN_KEYS.bytes(state.capacities) / PREMATURE_SHARE);
+            premature.add(key, issuedMs, RecordShare.FORGOTTEN_KEYS.bytes(state.capacities) / PREMATURE_SHARE);
         }
         refuseIf(early, "the key's time of issue is in the future");
         checks.run();
@@ -159,17 +158,19 @@ final class TransferKeys {
                 "0.1.0 applied the same movements under a key that may be this one, with its non-ASCII characters lost; "
                         + "look it up in the audit trail, and if it was another transfer, use another key");
         long issuedMs = issuedMs(transfer);
-        // One from the future goes on to be used up. If the filter refused it, a copy would pass once its time had come.
+        // One from the future goes on to be used up. If the filter refused it, a copy would pass once its time had
+        // come.
         boolean recent = issuedMs > forgotten.latestUseMs() + SKEW_MS
                 && (state.venue.hasRules5() || issuedMs <= timeMs + SKEW_MS)
-                && (issuedMs > premature.latestUseMs()
-                        || !premature.mayHold(Fingerprint.of(transfer.key())));
+                && (issuedMs > premature.latestUseMs() || !premature.mayHold(Fingerprint.of(transfer.key())));
         refuseIf(
                 !recent
                         && (forgotten.mayHold(Fingerprint.of(transfer.key()))
                                 || forgotten.mayHold(Fingerprint.of(garbled.key()))),
                 "this key may have been used long ago, and its answer is no longer held; look it up in the ledger, "
-                        + (state.venue.hasRules5() ? "and if it is not there, use a new key that begins with its time, such as @1799390000000-wire-17" : "or if it is new, say when it was issued"));
+                        + (state.venue.hasRules5()
+                                ? "and if it is not there, use a new key that begins with its time, such as @1799390000000-wire-17"
+                                : "or if it is new, say when it was issued"));
         // Before the fifth rules a retry could name a later time, and a key could look dated by chance.
         refuseIf(
                 state.venue.hasRules4() && forgotten.surelyHolds(Fingerprint.of(transfer.key())),

@@ -7,6 +7,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.DatedKey;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -15,16 +16,14 @@ import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
 import io.kestrel.replication.Image;
-import io.kestrel.testkit.KnownBug;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.protocol.DatedKey;
-import java.time.Instant;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfer keys, the audit trail, revocations and listings when their room runs out. */
@@ -133,7 +132,7 @@ class RecordsTest {
                 trueMs += 1_000;
                 oms.timeMs = trueMs + offsetMs;
                 String key = "key " + sent.size();
- sent.add(at % 3 == 0 ? deposit(key, 0) : issued(key, trueMs));
+                sent.add(at % 3 == 0 ? deposit(key, 0) : issued(key, trueMs));
                 oms.change(sent.get(sent.size() - 1));
                 if (at % 50 == 0) {
                     sent.forEach(copy -> assertThat(oms.change(copy)).isNotEqualTo(DONE));

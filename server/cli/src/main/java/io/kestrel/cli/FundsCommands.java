@@ -8,7 +8,6 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -38,7 +37,9 @@ final class FundsCommands {
                 names = "--id",
                 paramLabel = "TEXT",
                 required = true,
-                description = "Your reference. The same one is applied once, however often it is sent. " + "One that begins with the Unix milliseconds at which you made it, such as " + "@1799390000000-wire-17, is not mistaken for one of many millions of old ones.")
+                description = "Your reference. The same one is applied once, however often it is sent. "
+                        + "One that begins with the Unix milliseconds at which you made it, such as "
+                        + "@1799390000000-wire-17, is not mistaken for one of many millions of old ones.")
         private String id;
 
         void move(Cluster cluster, int sign) {

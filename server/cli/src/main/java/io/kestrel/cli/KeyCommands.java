@@ -39,7 +39,8 @@ final class KeyCommands {
         @Option(
                 names = "--serial",
                 paramLabel = "N",
-                description = "Tells one subject's keys apart. Default: key prints the first, revoke takes all.")
+                description =
+                        "Tells one subject's keys apart. Default: key prints the first, revoke takes those known here.")
         @Nullable
         Integer serial;
 
@@ -82,6 +83,12 @@ final class KeyCommands {
             description =
                     "Revoke a subject's keys for good, and end their sessions. Issue the next with a higher --serial.")
     static final class Revoke extends KeyCommand {
+        @Option(
+                names = "--none-elsewhere",
+                description =
+                        "In place of --serial: you know that no other machine has printed a key for this subject.")
+        private boolean noneElsewhere;
+
         @Override
         void run(Cluster cluster) throws IOException {
             Identity named = identity();
@@ -108,10 +115,15 @@ final class KeyCommands {
                 // By then a process that has missed it has stopped serving outside keys. Clocks may run a little apart.
                 Await.until(Duration.ofNanos(Identity.REVOCATION_DELAY_NS * 21 / 20), () -> false);
             }
-            Serials.endRevoking(cluster, named);
             Collection<Integer> serials = revocation.serials;
             String which = (serials.size() > 1 ? "serials " : "serial ")
                     + serials.stream().map(String::valueOf).collect(Collectors.joining(", "));
+            if (serial == null && !noneElsewhere) {
+                throw new KestrelException("revoked " + which
+                        + ", but any other key of this subject that was printed on another machine still works; "
+                        + "name each with --serial, or if there is none, run this again with --none-elsewhere");
+            }
+            Serials.endRevoking(cluster, named);
             if (serial == null && !revocation.isNews() && !resumes) {
                 throw new KestrelException(
                         "nothing new was revoked: " + which + " had been revoked before, and no other is known here; "

@@ -50,7 +50,7 @@ class GrowthTest {
                             .filter(stream -> stream.trimmedId() == 1)
                             .isPresent());
             local.ok("halt --instrument 2");
-            local.ok("revoke trade 22");
+            local.ok("revoke trade 22 --none-elsewhere");
 
             String oldFile = Files.readString(Cluster.fileIn(dir));
             local.ok("add-group bus");

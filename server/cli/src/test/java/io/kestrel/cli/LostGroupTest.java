@@ -47,7 +47,7 @@ class LostGroupTest {
                     .revokeOnReplicas(List.of(new Identity(Scope.READ, "former", 1))));
             new Thread(onReplicas).start();
 
-            Run revoke = local.run("revoke trade 2");
+            Run revoke = local.run("revoke trade 2 --none-elsewhere");
             revoke.failedWith(1, "oms-1: no leader answered");
             revoke.failedWith(1, "again with --serial 1");
             assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
@@ -71,8 +71,8 @@ class LostGroupTest {
             local.ok("start oms-1-a");
             // As up does, if the lost group is not the first.
             groups.get(0).change(new OmsChange.Revoke(new Identity(Scope.TRADE, "2", 1)));
-            local.ok("revoke trade 2");
-            local.run("revoke trade 2").failedWith(1, "nothing new was revoked");
+            local.ok("revoke trade 2 --none-elsewhere");
+            local.run("revoke trade 2 --none-elsewhere").failedWith(1, "nothing new was revoked");
         }
     }
 

@@ -107,7 +107,7 @@ class MonitoringTest {
                         .isInstanceOf(IOException.class);
             }
             local.ok("revoke read prometheus --serial 1");
-            local.ok("revoke metrics prometheus");
+            local.ok("revoke metrics prometheus --none-elsewhere");
             for (String node : List.of("oms-1-a", "gateway-1", "ledger-1")) {
                 awaitPage(cluster, node, "/metrics", key, new Page(401, "the key is revoked\n"));
             }

@@ -74,7 +74,7 @@ class RecoveredReadersTest {
                 .orElseThrow()
                 .id();
         String asFormer = "retire" + RISK + " --key-file " + local.keyFile("admin former");
-        local.ok("revoke admin former");
+        local.ok("revoke admin former --none-elsewhere");
 
         disks.rebuild(BUS);
         local.run(asFormer).failedWith(1, "revoked");
@@ -100,7 +100,7 @@ class RecoveredReadersTest {
         Path older = disks.copyOf(BUS);
         String asFormer = "register" + RISK + " --key-file " + local.keyFile("admin former");
         local.ok("register" + RISK);
-        local.ok("revoke admin former");
+        local.ok("revoke admin former --none-elsewhere");
         deposit("unread");
         try (Cluster cluster = local.open()) {
             OmsClient oms = cluster.venue().groups().get(0);
@@ -135,7 +135,7 @@ class RecoveredReadersTest {
         deposit("read");
         local.ok("verify");
         long committedId = readAndCommit(0);
-        local.ok("revoke admin former");
+        local.ok("revoke admin former --none-elsewhere");
         local.ok("stop " + OMS);
 
         disks.goBackUnnoticed(BUS, older);
@@ -350,7 +350,7 @@ class RecoveredReadersTest {
         Path diverged = disks.copyOfStopped(OMS);
         local.ok("start " + BUS);
         disks.force(OMS, agreeing);
-        local.ok("revoke trade 1");
+        local.ok("revoke trade 1 --none-elsewhere");
         for (int i = 0; i < 12; i++) {
             deposit("published-" + i);
         }

@@ -138,7 +138,7 @@ class RepairTest {
                     .venue()
                     .holderOf(1)
                     .change(new OmsChange.Transfer("lost", List.of(new OmsChange.Movement(1, 0, 5))));
-            local.ok("revoke trade 3");
+            local.ok("revoke trade 3 --none-elsewhere");
             // Neither the admission nor verify may take this for order management's own.
             GuestPublisher.publish(venue.cluster, "reports-1", 1000);
             local.awaitStatus(
@@ -207,7 +207,7 @@ class RepairTest {
             assertThat(Await.until(TestCluster.PATIENCE, () -> holdsAllCommitted(cluster, group, survivor)))
                     .isTrue();
             local.ok("stop " + survivor);
-            local.ok("revoke read leaked");
+            local.ok("revoke read leaked --none-elsewhere");
             erase(local.process(group + "-b"));
             erase(local.process(group + "-c"));
             startAndAwait(local, survivor, group + "-b", group + "-c");
@@ -215,7 +215,7 @@ class RepairTest {
             local.ok("force-admission --accept-data-loss " + survivor);
 
             // This is applied after whatever the new leader has proposed first.
-            local.ok("revoke read other");
+            local.ok("revoke read other --none-elsewhere");
             try (var leaked = new Connections(cluster.key(new Identity(Scope.READ, "leaked", 1)), Tls.NONE)) {
                 NodeClient leader =
                         leaked.node(cluster.config().node(local.leaderOf(group)).member());

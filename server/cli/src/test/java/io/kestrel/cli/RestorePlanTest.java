@@ -45,7 +45,7 @@ class RestorePlanTest {
             // As on a host that has yet to get the plan.
             Files.writeString(file, unplanned);
             local.ok("up");
-            local.ok("revoke trade 1");
+            local.ok("revoke trade 1 --none-elsewhere");
             local.ok("verify");
             try (Cluster cluster = local.open()) {
                 NodeProcess.stop(cluster.localProcesses().stream()
@@ -91,7 +91,7 @@ class RestorePlanTest {
 
             local.ok("up");
             local.ok("stop bus-1-a");
-            local.ok("revoke trade 2");
+            local.ok("revoke trade 2 --none-elsewhere");
             local.ok("down");
             String lossy = restore + " --bus-lost --accept-data-loss";
             local.ok(lossy + interrupted);

@@ -95,7 +95,7 @@ class RestoreTest {
                             .filter(changes -> changes.trimmedId() == changes.lastId())
                             .isPresent());
             local.ok("stop bus-1-a");
-            local.ok("revoke trade 2");
+            local.ok("revoke trade 2 --none-elsewhere");
             local.ok("down");
 
             Run refused = local.run(restore + " --save-missing " + dir.resolve("missing"));
@@ -194,7 +194,7 @@ class RestoreTest {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             String from = backUp(local);
             local.ok("stop bus-1-a");
-            local.ok("revoke trade 2");
+            local.ok("revoke trade 2 --none-elsewhere");
             local.ok("down");
 
             local.ok("restore --bus-lost --accept-data-loss" + from);

@@ -93,7 +93,7 @@ class StoredClusterWriter {
     private static void tradeIntoLogs(TestCluster local, Cluster cluster, int nextSent) throws IOException {
         play(local, "--workload=steady --seed=2");
         local.ok("withdraw --account 11 --asset 0 --amount 3000 --id payout");
-        local.ok("revoke trade 11");
+        local.ok("revoke trade 11 --none-elsewhere");
         local.ok("limits --account 12 --orders-per-second 5 --open-orders 7");
         local.ok("stop-account --account 8 --cancel-orders");
         local.ok("halt --instrument 3");

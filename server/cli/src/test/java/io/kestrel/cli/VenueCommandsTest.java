@@ -155,7 +155,7 @@ class VenueCommandsTest {
     void aRevokedTradeKeyEndsItsSessionAndTheNextOneWorks() {
         try (TestTrader trader = funded(6)) {
             assertThat(trader.buy(4, 1, 1)).isEqualTo(Outcome.ACCEPTED);
-            local.ok("revoke trade 6");
+            local.ok("revoke trade 6 --none-elsewhere");
             assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
         }
         try (TestTrader trader = new TestTrader(
@@ -165,18 +165,35 @@ class VenueCommandsTest {
     }
 
     @Test
+    void revokeDoesNotSucceedWhileAKeyFromAnotherMachineMayWork() {
+        local.run("revoke trade 19").failedWith(1, "revoked serial 1, but any other key");
+        assertRevoked(new Identity(Scope.TRADE, "19", 1));
+
+        assertThat(local.ok("revoke trade 19 --none-elsewhere")).containsExactly("the key is revoked: serial 1");
+        local.ok("revoke trade 19 --serial 7");
+        assertRevoked(new Identity(Scope.TRADE, "19", 7));
+    }
+
+    private void assertRevoked(Identity key) {
+        assertThatThrownBy(() ->
+                        Trader.connect(cluster.config().gatewayAddresses(), cluster.key(key), new TraderListener() {}))
+                .hasMessageContaining("revoked_key");
+    }
+
+    @Test
     void revokeTakesEveryKeyOfItsSubjectAndSaysWhich() {
         Key printed = Keys.parse(local.ok("key trade 17 --serial 2").get(0));
         Key fromElsewhere = cluster.key(new Identity(Scope.TRADE, "17", 7));
         try (TestTrader trader = new TestTrader(cluster, fromElsewhere)) {
             trader.buy(4, 1, 1);
 
-            assertThat(local.ok("revoke trade 17")).containsExactly("the key is revoked: serials 1, 2, 7");
+            assertThat(local.ok("revoke trade 17 --none-elsewhere"))
+                    .containsExactly("the key is revoked: serials 1, 2, 7");
             assertThat(trader.awaitEnd()).isEqualTo(CloseCause.REVOKED_KEY);
         }
         assertThatThrownBy(() -> Trader.connect(cluster.config().gatewayAddresses(), printed, new TraderListener() {}))
                 .hasMessageContaining("revoked_key");
-        local.run("revoke trade 17").failedWith(1, "nothing new was revoked");
+        local.run("revoke trade 17 --none-elsewhere").failedWith(1, "nothing new was revoked");
     }
 
     @Test
@@ -199,7 +216,7 @@ class VenueCommandsTest {
         local.ok("stop-account --account 7 --key-file " + alice);
         assertThat(local.ok("history")).anyMatch(row -> row.contains(",alice,1,"));
 
-        local.ok("revoke admin alice");
+        local.ok("revoke admin alice --none-elsewhere");
         local.run("resume-account --account 7 --key-file " + alice).failedWith(1, "this key is revoked");
     }
 
