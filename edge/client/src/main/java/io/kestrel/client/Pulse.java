@@ -11,14 +11,16 @@ import java.util.function.Consumer;
  * process is not taken for the peer's silence.
  */
 public final class Pulse implements Runnable {
-    private static final int TICKS_PER_INTERVAL = 2;
+    /** A stopped pulse stays among the timers until its next tick. */
+    private static final int LONGEST_TICK_MS = 5_000;
 
     private final Platform platform;
     private final Timers timers;
     private final long tickNs;
-    private final Runnable beat;
-    private final Consumer<String> onSilence;
+    private final int ticksPerInterval;
 
+    private Runnable beat;
+    private Consumer<String> onSilence;
     private int unheardTicks;
     private int unsentTicks;
     private long tickedNs;
@@ -28,7 +30,8 @@ public final class Pulse implements Runnable {
     public Pulse(Platform platform, Timers timers, int intervalMs, Runnable beat, Consumer<String> onSilence) {
         this.platform = platform;
         this.timers = timers;
-        this.tickNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / TICKS_PER_INTERVAL;
+        this.ticksPerInterval = Math.max(2, (intervalMs + LONGEST_TICK_MS - 1) / LONGEST_TICK_MS);
+        this.tickNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / ticksPerInterval;
         this.beat = beat;
         this.onSilence = onSilence;
         this.tickedNs = platform.nanoTime();
@@ -49,8 +52,12 @@ public final class Pulse implements Runnable {
         excused = condition;
     }
 
+    /** Lets go of the connection too. */
     public void stop() {
         stopped = true;
+        beat = () -> {};
+        onSilence = cause -> {};
+        excused = () -> false;
     }
 
     /** One tick, for the timer. */
@@ -60,7 +67,7 @@ public final class Pulse implements Runnable {
             return;
         }
         unheardTicks = excused.getAsBoolean() ? 0 : unheardTicks + 1;
-        if (unheardTicks > TraderMessage.SILENT_HEARTBEATS * TICKS_PER_INTERVAL) {
+        if (unheardTicks > TraderMessage.SILENT_HEARTBEATS * ticksPerInterval) {
             onSilence.accept("nothing was heard for " + TraderMessage.SILENT_HEARTBEATS + " heartbeat intervals");
             return;
         }
@@ -68,7 +75,7 @@ public final class Pulse implements Runnable {
         long nowNs = platform.nanoTime();
         boolean late = nowNs - tickedNs > tickNs + tickNs / 2;
         tickedNs = nowNs;
-        if (++unsentTicks >= TICKS_PER_INTERVAL || late) {
+        if (++unsentTicks >= ticksPerInterval || late) {
             unsentTicks = 0;
             beat.run();
         }

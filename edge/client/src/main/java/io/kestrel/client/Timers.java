@@ -44,6 +44,13 @@ public final class Timers {
         slot.actions.add(action);
     }
 
+    /** The same for an action that is usually called off, after which it keeps nothing in memory. */
+    public Deadline deadline(long dueNs, Runnable action) {
+        Deadline deadline = new Deadline(action);
+        about(dueNs, deadline);
+        return deadline;
+    }
+
     public int size() {
         return timers.size();
     }
@@ -59,6 +66,24 @@ public final class Timers {
                 return true;
             }
             timers.remove().action.run();
+        }
+    }
+
+    /** An action that can be called off. */
+    public static final class Deadline implements Runnable {
+        private Runnable action;
+
+        private Deadline(Runnable action) {
+            this.action = action;
+        }
+
+        public void cancel() {
+            action = () -> {};
+        }
+
+        @Override
+        public void run() {
+            action.run();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.monitoring;
 
+import io.kestrel.platform.real.StrangerLimit;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Address;
 import io.netty.bootstrap.ServerBootstrap;
@@ -102,6 +103,7 @@ public final class WebServer implements AutoCloseable {
     }
 
     private void admit(Channel channel) {
+        channel.pipeline().addLast(new StrangerLimit());
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }

@@ -1,5 +1,13 @@
 package io.kestrel.monitoring;
 
+import java.io.DataInputStream;
+import javax.net.ssl.SSLSocket;
+import java.io.InputStream;
+import java.io.ByteArrayInputStream;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.JdkSslContext;
+import io.kestrel.platform.real.Authority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +73,38 @@ class WebServerTest {
     void willNotLeaveLoopbackWithoutTls() {
         assertThatThrownBy(() -> new WebServer(new Address("0.0.0.0", 0), null, Map.of()))
                 .hasMessageContaining("needs TLS");
+    }
+
+    /** The JDK's TLS answers each one, and Netty goes on reading for as long as nothing is decoded. */
+    @Test
+    void dropsACallerWhoAsksForKeyUpdatesAndReadsNothing() throws IOException {
+        Authority authority = Authority.create("test");
+        Authority.Pem own = authority.issue("node", HOST);
+        var serving = SslContextBuilder.forServer(stream(own.certificate()), stream(own.privateKey()))
+                .sslProvider(SslProvider.JDK)
+                .build();
+        var calling = (JdkSslContext) SslContextBuilder.forClient()
+                .trustManager(stream(authority.pem().certificate()))
+                .sslProvider(SslProvider.JDK)
+                .build();
+        try (WebServer secure = new WebServer(new Address(HOST, 0), serving, Map.of());
+                SSLSocket socket =
+                        (SSLSocket) calling.context().getSocketFactory().createSocket(HOST, secure.port())) {
+            socket.startHandshake();
+
+            assertThatThrownBy(() -> {
+                        for (int update = 0; update < 4_000; update++) {
+                            socket.startHandshake();
+                        }
+                        socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                        new DataInputStream(socket.getInputStream()).readByte();
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static InputStream stream(String pem) {
+        return new ByteArrayInputStream(pem.getBytes(StandardCharsets.US_ASCII));
     }
 
     private String ask(String request, String host) throws IOException {

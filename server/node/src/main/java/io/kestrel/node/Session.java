@@ -108,8 +108,9 @@ final class Session {
 
     /** Has a frame handled in the key's own time. */
     void defer(DirectBuffer frame, Consumer<DirectBuffer> handler) {
+        share.requireRoomToWait();
         frames.add(new Waiting(Writer.copyOf(frame), handler));
-        waitingBytes += frame.capacity();
+        countWaiting(frame.capacity() + OVERHEAD_BYTES);
         if (!paused && (frames.size() > WINDOW_FRAMES || waitingBytes > WINDOW_BYTES)) {
             paused = true;
             link.pauseReads(true);
@@ -120,7 +121,7 @@ final class Session {
     /** Puts back the frame that is being handled. It and those behind it wait for {@link #release}. */
     void holdBack(DirectBuffer frame, Consumer<DirectBuffer> handler) {
         frames.addFirst(new Waiting(frame, handler));
-        waitingBytes += frame.capacity();
+        countWaiting(frame.capacity() + OVERHEAD_BYTES);
         heldBack = true;
     }
 
@@ -167,7 +168,7 @@ final class Session {
                 queries.remove().run();
             } else if (!frames.isEmpty()) {
                 Waiting next = frames.remove();
-                waitingBytes -= next.frame.capacity();
+                countWaiting(-next.frame.capacity() - OVERHEAD_BYTES);
                 bytes += next.frame.capacity();
                 next.handler.accept(next.frame);
             }
@@ -197,6 +198,7 @@ final class Session {
     void close() {
         closed = true;
         frames.clear();
+        countWaiting(-waitingBytes);
         queries.clear();
         link.close();
     }
@@ -224,6 +226,11 @@ final class Session {
         if (!allowed) {
             throw new MalformedException("a " + scope() + " key may not " + what);
         }
+    }
+
+    private void countWaiting(long bytes) {
+        waitingBytes += bytes;
+        share.countWaiting(bytes);
     }
 
     private void queue() {

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.platform.MalformedException;
 import io.kestrel.client.Subscription;
 import io.kestrel.platform.Allowance;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ final class Share {
     private static final int FEED_BYTES_PER_TURN = 128 << 10;
 
     private static final long MAX_UNREAD_BYTES = 32 << 20;
+    private static final long MAX_WAITING_BYTES = 64 << 20;
     private static final long COUNT_EVERY_BYTES = 1 << 20;
     /** A client that watches asks twice a second, and gives a silent link up after 3 s. */
     private static final long SILENT_NS = 2_000_000_000;
@@ -42,6 +44,7 @@ final class Share {
     private long feedTurnNs;
     private long feedTurnBytes;
     private long uncountedBytes;
+    private long waitingBytes;
     private boolean swamped;
     private long swampedNs;
 
@@ -98,6 +101,17 @@ final class Share {
         feeding.spend(nowNs, bytes * NS_PER_FEED_BYTE);
         feedTurnBytes = (feedTurnNs == nowNs ? feedTurnBytes : 0) + bytes;
         feedTurnNs = nowNs;
+    }
+
+    void countWaiting(long bytes) {
+        waitingBytes += bytes;
+    }
+
+    /** Pausing a link is not enough: one read can hold thousands of frames, and a link that its peer has closed is read to its end. */
+    void requireRoomToWait() {
+        if (waitingBytes > MAX_WAITING_BYTES) {
+            throw new MalformedException("more than " + MAX_WAITING_BYTES + " bytes of this key's frames wait for their turn");
+        }
     }
 
     void onSent(int bytes) {
