@@ -9,5 +9,8 @@ Clearing it whenever no message waits would be wrong, since the rest of a backlo
 
 **Tests.** In `EngineTest`: `aWaitThatIsOverExcusesNoLaterMessage`, and `aBacklogThatDrainsSlowlyIsExcusedToItsEnd` for what must stay.
 
-**Open.** A model that tested this fix found that a slow clock's lag counts as age, so the allowance does not fall below it. After a backlog, a firm whose clock was 100 s slow had an order
-taken that was stamped 200 s back. No fix has been tried. `EngineTest.aSlowClockKeepsNoAllowance` is expected to fail.
+**Wrong first.** A model that tested that fix found that a slow clock's lag counted as age, so the allowance did not fall below it. After a backlog, a firm whose clock was 100 s slow had an order
+taken that was stamped 200 s back.
+
+The lag is now taken off first. It is the age of the last message that did not wait, whose time is parsed only once a later one has waited, so an order pays nothing.
+`EngineTest.aSlowClockKeepsNoAllowance` was seen to fail without this, and `aFirmWhoseClockIsOffIsExcusedItsWholeWait` holds what must stay.

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +61,10 @@ final class Engine {
     private long tickedMs;
     /** The longest that the next message can have had to wait. Those behind a waiting one wait in the socket, unseen. */
     private long waitedMs;
+    /** The latest message that did not wait, and when it came. Its age shows how far the trader's clock lags. */
+    private Message.@Nullable Header prompt;
+
+    private long promptMs;
 
     private int farSequence;
     private int farRequests;
@@ -142,7 +147,9 @@ final class Engine {
     }
 
     void answerLogout() {
-        timed().generateLogout();
+        if (!session.isLogoutSent()) {
+            timed().generateLogout();
+        }
         try {
             session.disconnect("logged out", false);
         } catch (IOException e) {
@@ -237,14 +244,19 @@ final class Engine {
 
     /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
     private void allowForWait(Message.Header header) throws FieldNotFound {
-        if (waitedMs == 0 || !header.isSetField(SendingTime.FIELD)) {
+        if (!header.isSetField(SendingTime.FIELD)) {
+            return;
+        }
+        if (waitedMs == 0 || prompt == null) {
+            prompt = header;
+            promptMs = receivedMs;
             return;
         }
         try {
             LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
-            long ageMs = receivedMs - sent.toInstant(ZoneOffset.UTC).toEpochMilli();
-            // Those behind it were sent later, so they are no older.
-            waitedMs = Math.min(waitedMs, Math.max(0, ageMs));
+            long ageMs = receivedMs - epochMs(sent);
+            // Those behind it were sent later, so they have waited no longer.
+            waitedMs = Math.min(waitedMs, Math.max(0, ageMs - lagMs(prompt)));
             if (ageMs > TimeUnit.SECONDS.toMillis(Session.DEFAULT_MAX_LATENCY) / 2) {
                 header.setUtcTimeStamp(SendingTime.FIELD, sent.plus(Duration.ofMillis(waitedMs)), true);
             }
@@ -253,10 +265,23 @@ final class Engine {
         }
     }
 
+    private long lagMs(Message.Header header) throws FieldNotFound {
+        try {
+            return promptMs - epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
+        } catch (FieldException malformed) {
+            return 0;
+        }
+    }
+
+    private static long epochMs(LocalDateTime utc) {
+        return utc.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+
     /** The library would answer at once, even across a gap. As a Heartbeat it only takes its turn. */
     private void holdIfLogout(Message message) throws FieldNotFound {
         Message.Header header = message.getHeader();
         if (session.isLoggedOn()
+                && !session.isLogoutSent()
                 && header.getString(MsgType.FIELD).equals(MsgType.LOGOUT)
                 && header.isSetField(MsgSeqNum.FIELD)) {
             if (header.getInt(MsgSeqNum.FIELD) >= session.getExpectedTargetNum()) {

@@ -2,7 +2,6 @@ package io.kestrel.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testkit.KnownBug;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -120,9 +119,39 @@ class EngineTest {
         pass(1_000);
         assertThat(sent()).doesNotContain("373=10");
         engine.receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
-        String answer = sent();
 
-        KnownBug.expectFailure("P22", () -> assertThat(answer).contains("373=10"));
+        assertThat(sent()).contains("373=10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100_000, -100_000})
+    void aFirmWhoseClockIsOffIsExcusedItsWholeWait(long lagMs) {
+        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs).toString());
+        elapsedMs += 300_000;
+        engine.tick(true);
+        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs + 300_000).toString());
+        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs + 299_000).toString());
+
+        assertThat(sent()).doesNotContain("373=10");
+    }
+
+    @Test
+    void theAnswerToTheGatewaysLogoutEndsTheSessionInSilence() {
+        engine.receive(fromTrader(MsgType.HEARTBEAT, 180_000).toString());
+        assertThat(sent()).contains("35=5");
+        engine.receive(fromTrader(MsgType.LOGOUT, 0).toString());
+
+        assertThat(engine.logoutSequence()).isZero();
+        assertThat(outbox.isDisconnected()).isTrue();
+        assertThat(sent()).isEmpty();
+    }
+
+    @Test
+    void aLogoutThatIsItselfTooOldGetsOneLogout() {
+        engine.receive(fromTrader(MsgType.LOGOUT, 180_000).toString());
+        engine.answerLogout();
+
+        assertThat(sent()).containsOnlyOnce("\u000135=5");
     }
 
     @Test
