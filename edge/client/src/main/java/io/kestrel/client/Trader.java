@@ -19,6 +19,7 @@ import io.kestrel.protocol.TraderMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class Trader implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
     private static final long HANDOVER_MS = 100;
+    private static final long CLOSE_MS = 5_000;
+    private static final String CLOSED = "the trader is closed";
 
     /**
      * How a request was answered.
@@ -61,6 +64,8 @@ public final class Trader implements AutoCloseable {
     private TraderSession session;
 
     private final Semaphore room;
+    private final int maxUnanswered;
+    private final long closeNs;
     private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
 
     /** The caller of {@link #connect} has used the trader, or has had ample time to store it. */
@@ -69,18 +74,26 @@ public final class Trader implements AutoCloseable {
     private final Set<Consumer<Throwable>> awaited = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
     private final Long2ObjectHashMap<CompletableFuture<Answer>> answers = new Long2ObjectHashMap<>();
+    private volatile boolean closing;
     private volatile @Nullable KestrelException ended;
     private volatile String lastFailure = "no gateway has answered";
+    /** When a close stops waiting for answers. Only the loop uses it. */
+    private OptionalLong closeByNs = OptionalLong.empty();
 
     private Trader(List<Address> gateways, Key key, Tls tls, TraderOptions options, TraderListener listener) {
-        room = new Semaphore(options.maxUnanswered());
+        maxUnanswered = options.maxUnanswered();
+        room = new Semaphore(maxUnanswered);
+        closeNs =
+                TimeUnit.MILLISECONDS.toNanos(options.cancelOnDisconnect() ? TraderSession.CANCEL_DELAY_MS : CLOSE_MS);
         loop = EventLoop.client("kestrel-trader", tls, failure -> fail(failure, listener));
         try {
             loop.call(() -> {
                 TraderLoop sessions = new TraderLoop(loop);
                 loop.add(nowNs -> {
                     sendUnsent();
-                    return sessions.poll(nowNs);
+                    boolean more = sessions.poll(nowNs);
+                    closeIfDue(nowNs);
+                    return more;
                 });
                 session = sessions.open(gateways, key, options, new Relay(listener));
                 listener.onOpen(this);
@@ -211,15 +224,41 @@ public final class Trader implements AutoCloseable {
         return ended != null ? session.cursor() : loop.call(session::cursor);
     }
 
-    /** Disconnects, and fails every future that is still waiting. Those requests may yet take effect. */
+    /**
+     * Waits until every request has been answered, and disconnects. After 5 s, or 250 ms with cancel-on-disconnect, it fails the
+     * futures that are left; those requests may or may not take effect. On the trader's own thread it returns at once, and the rest
+     * follows.
+     */
     @Override
     public void close() {
+        closing = true;
         handedOver.complete(true);
-        loop.close();
-        end(new KestrelException("the trader is closed"));
+        if (loop.netty().inEventLoop()) {
+            startClosing();
+        } else {
+            loop.execute(this::startClosing);
+            loop.awaitEnd();
+        }
+    }
+
+    private void startClosing() {
+        if (closeByNs.isEmpty()) {
+            closeByNs = OptionalLong.of(loop.nanoTime() + closeNs);
+        }
+        closeIfDue(loop.nanoTime());
+    }
+
+    private void closeIfDue(long nowNs) {
+        if (closeByNs.isPresent() && (room.availablePermits() == maxUnanswered || nowNs - closeByNs.getAsLong() >= 0)) {
+            loop.close();
+            end(new KestrelException(CLOSED));
+        }
     }
 
     private CompletableFuture<Answer> send(Request request) {
+        if (ended == null && closing) {
+            return CompletableFuture.failedFuture(new KestrelException(CLOSED));
+        }
         if (ended == null && !room.tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new KestrelException("too many requests are unanswered; this one was not sent"));

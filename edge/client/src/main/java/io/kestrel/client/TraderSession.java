@@ -32,6 +32,9 @@ public final class TraderSession {
     /** What {@link #send} returns when it takes nothing. */
     public static final long NOT_SENT = 0;
 
+    /** How long cancel-on-disconnect waits for the requests that came before a close. */
+    public static final long CANCEL_DELAY_MS = 250;
+
     private static final int MAX_QUERIES = 1_024;
     private static final int FRAME_BYTES = TraderMessage.MAX_FRAME_BYTES - Writer.MAX_MESSAGE_BYTES;
     private static final long FIRST_RETRY_NS = 10_000_000;
@@ -145,8 +148,13 @@ public final class TraderSession {
         }
     }
 
-    /** Ends the session without waiting for answers. The listener hears nothing more. */
+    /** Sends what it has been given, if it is logged on, and ends without waiting for answers. The listener hears nothing more. */
     public void close() {
+        flush();
+        stop();
+    }
+
+    private void stop() {
         ended = true;
         disconnect();
         while (!queries.isEmpty()) {
@@ -359,7 +367,7 @@ public final class TraderSession {
     }
 
     private void end(CloseCause cause, String detail) {
-        close();
+        stop();
         listener.onEnded(cause, detail);
     }
 

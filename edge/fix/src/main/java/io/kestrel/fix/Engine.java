@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quickfix.Application;
 import quickfix.CompositeLogFactory;
 import quickfix.ConfigError;

@@ -39,7 +39,6 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     /** A logon's user-defined field that asks for cancel-on-disconnect with {@code Y}. */
     static final int CANCEL_ON_DISCONNECT = 8013;
 
-    private static final String ENDED = "the FIX session has logged out or timed out";
     private static final long TICK_NS = 200_000_000;
     /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
     private static final int LAST_SEQUENCE = 2_000_000_000;
@@ -221,6 +220,11 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
     }
 
     @Override
+    protected boolean holdsRequests() {
+        return open && conversation().outbox.heldRequests() > 0;
+    }
+
+    @Override
     protected void afterTurn() {
         if (!open) {
             return;
@@ -245,9 +249,9 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
             outbox.disconnect();
         }
         if (outbox.isDisconnected() && outbox.isEmpty()) {
-            end(CloseCause.SILENT, ENDED);
+            session().finish(false);
         } else if (outbox.isDisconnected() && !hasRoomToWrite()) {
-            end(CloseCause.SLOW_READER, ENDED + ", with messages unread");
+            end(CloseCause.SLOW_READER, "the FIX session has logged out or timed out, with messages unread");
         }
     }
 

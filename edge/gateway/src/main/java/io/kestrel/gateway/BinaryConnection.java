@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
 import io.kestrel.client.ReportCursor;
+import io.kestrel.client.Timers;
 import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.session.TraderPort;
@@ -36,6 +37,7 @@ final class BinaryConnection implements TraderPort {
     private final Scratch scratch;
     private final Link link;
     private final long openedNs;
+    private final Timers.Deadline logonDeadline;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
     private boolean paused;
@@ -49,11 +51,8 @@ final class BinaryConnection implements TraderPort {
         this.scratch = scratch;
         this.link = link;
         this.openedNs = platform.nanoTime() - link.openingNs();
-        sessions.timers().about(platform.nanoTime() + LOGON_NS, () -> {
-            if (session == null) {
-                end(CloseCause.SILENT, "no logon came in time");
-            }
-        });
+        this.logonDeadline = sessions.timers()
+                .deadline(platform.nanoTime() + LOGON_NS, () -> end(CloseCause.SILENT, "no logon came in time"));
     }
 
     void onFrame(DirectBuffer frame) {
@@ -69,7 +68,16 @@ final class BinaryConnection implements TraderPort {
         }
     }
 
-    void end(CloseCause cause, String detail) {
+    void onLinkClosed(String cause) {
+        if (session == null) {
+            end(CloseCause.SILENT, cause);
+        } else {
+            requireNonNull(pulse).stop();
+            session.finish(false);
+        }
+    }
+
+    private void end(CloseCause cause, String detail) {
         if (session != null) {
             session.close(cause, detail);
         } else if (!closed) {
@@ -109,6 +117,7 @@ final class BinaryConnection implements TraderPort {
     @Override
     public void close(TraderMessage.Closed cause) {
         closed = true;
+        logonDeadline.cancel();
         send(cause);
         link.close();
         if (pulse != null) {
@@ -149,6 +158,7 @@ final class BinaryConnection implements TraderPort {
             throw new MalformedException("the first frame must be a logon");
         }
         logon.requireSupported();
+        logonDeadline.cancel();
         Session started = sessions.logOn(link.identity(), logon, this, openedNs);
         session = started;
         pulse = new Pulse(

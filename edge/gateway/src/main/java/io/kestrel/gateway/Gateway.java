@@ -114,7 +114,7 @@ public final class Gateway {
         public void onClose(Link link, String cause) {
             BinaryConnection trader = traders.remove(link);
             if (trader != null) {
-                trader.end(CloseCause.SILENT, cause);
+                trader.onLinkClosed(cause);
             }
         }
     }

@@ -15,9 +15,13 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.util.HashSet;
 import java.util.Set;
@@ -33,6 +37,11 @@ final class WebSocketConnection extends TextConnection<Fields> {
     private final MarketData market;
     private final Set<Integer> subscribed = new HashSet<>();
     private @Nullable JsonReplies replies;
+    /** The latest Ping that found no room for its Pong. RFC 6455 lets one Pong stand for those before it. */
+    private byte @Nullable [] unansweredPing;
+    /** That of the trader's Close frame, or zero before it. */
+    private int closeStatus;
+
     private boolean upgraded;
     private boolean folds;
 
@@ -45,6 +54,34 @@ final class WebSocketConnection extends TextConnection<Fields> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         upgraded |= event instanceof WebSocketServerProtocolHandler.HandshakeComplete;
+    }
+
+    void onPing(byte[] payload) {
+        onIdleInput();
+        unansweredPing = payload;
+        if (unreadBytes() < MemoryPool.FLOOR_BYTES) {
+            pong();
+        }
+    }
+
+    /** The status is negative if the frame has none. */
+    void onCloseFrame(int status) {
+        closeStatus = Math.max(status, WebSocketCloseStatus.NORMAL_CLOSURE.code());
+        endInput();
+    }
+
+    @Override
+    protected void afterTurn() {
+        if (unansweredPing != null && hasRoomToWrite()) {
+            pong();
+        }
+    }
+
+    private void pong() {
+        if (!isClosed()) {
+            write(new PongWebSocketFrame(Unpooled.wrappedBuffer(requireNonNull(unansweredPing))));
+        }
+        unansweredPing = null;
     }
 
     @Override
@@ -140,11 +177,18 @@ final class WebSocketConnection extends TextConnection<Fields> {
         subscribed.forEach(instrument -> market.unsubscribe(instrument, this));
         subscribed.clear();
         memory.hold(0);
-        if (upgraded) {
+        if (closeStatus != 0 && hasFinished()) {
+            write(new CloseWebSocketFrame(closeStatus, ""));
+        } else if (upgraded) {
             send(new JsonMessage("closed")
                     .put("cause", closed.cause())
                     .put("retry", closed.cause().isRetryable())
                     .put("detail", closed.detail()));
+            if (closeStatus != 0) {
+                write(new CloseWebSocketFrame(
+                        WebSocketCloseStatus.INTERNAL_SERVER_ERROR,
+                        closed.cause().label()));
+            }
         }
     }
 

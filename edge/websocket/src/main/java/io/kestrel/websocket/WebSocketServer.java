@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.util.List;
 
 /** Serves traders in JSON over WebSocket. */
@@ -28,16 +27,16 @@ public final class WebSocketServer {
 
     /** Call it on the server's loop. */
     public static void listen(TextServer server, MarketData market, Address address, Tls tls) {
-        server.listen(
-                address,
-                tls,
-                pipeline -> pipeline.addLast(
-                        new HttpServerCodec(),
-                        new HttpObjectAggregator(MAX_MESSAGE_BYTES),
-                        new WebSocketServerProtocolHandler(PROTOCOL),
-                        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
-                        new TextDecoder(),
-                        new WebSocketConnection(server, market, pipeline.channel())));
+        server.listen(address, tls, pipeline -> {
+            WebSocketConnection connection = new WebSocketConnection(server, market, pipeline.channel());
+            pipeline.addLast(
+                    new HttpServerCodec(),
+                    new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                    new ControlFrames(PROTOCOL, connection),
+                    new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                    new TextDecoder(),
+                    connection);
+        });
     }
 
     /** Turns frames into their text. */

@@ -90,6 +90,10 @@ final class NumberedFixSession implements AutoCloseable {
         return message;
     }
 
+    void endOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     @Override
     public void close() throws IOException {
         socket.close();

@@ -1,8 +1,8 @@
 package io.kestrel.monitoring;
 
-import io.kestrel.platform.real.StrangerLimit;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.real.StrangerLimit;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

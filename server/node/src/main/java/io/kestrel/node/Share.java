@@ -1,8 +1,8 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.MalformedException;
 import io.kestrel.client.Subscription;
 import io.kestrel.platform.Allowance;
+import io.kestrel.platform.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -110,7 +110,8 @@ final class Share {
     /** Pausing a link is not enough: one read can hold thousands of frames, and a link that its peer has closed is read to its end. */
     void requireRoomToWait() {
         if (waitingBytes > MAX_WAITING_BYTES) {
-            throw new MalformedException("more than " + MAX_WAITING_BYTES + " bytes of this key's frames wait for their turn");
+            throw new MalformedException(
+                    "more than " + MAX_WAITING_BYTES + " bytes of this key's frames wait for their turn");
         }
     }
 

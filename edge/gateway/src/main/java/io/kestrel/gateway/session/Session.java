@@ -3,6 +3,7 @@ package io.kestrel.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
+import io.kestrel.client.Timers;
 import io.kestrel.client.TraderSession;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.CloseCause;
@@ -15,18 +16,29 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's use of one account, from its logon to its end. It knows nothing of the wire format. */
 public final class Session {
     private static final long LOGON_NS = 10_000_000_000L;
+    private static final long FINISH_NS = 10_000_000_000L;
     private static final int MAX_EARLY_MESSAGES = 1_000;
     private static final int MAX_RESENDS = 1 << 17;
     /** Room for what cannot be sent later instead, such as replies, on top of the limit for reports. */
     private static final long UNREAD_SLACK_BYTES = 2 << 20;
+
+    /** How far the trader has got with leaving. */
+    private enum Stage {
+        OPEN,
+        LEAVING,
+        AWAITING_ANSWERS,
+        FINISHED
+    }
 
     /** The account's previous session on this loop, if that has not closed yet. */
     @Nullable
@@ -49,6 +61,10 @@ public final class Session {
     private Queries.@Nullable Asker asker;
     private Submitter.@Nullable Lane lane;
     private @Nullable Delivery delivery;
+    /** That of the logon, and later that of the finish. */
+    private Timers.@Nullable Deadline deadline;
+
+    private Stage stage = Stage.OPEN;
     private int earlyMessages;
     private boolean loginSent;
     private boolean closed;
@@ -70,6 +86,11 @@ public final class Session {
         this.openedNs = openedNs;
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
                 | (logon.takeOver() ? Submission.TAKE_OVER : 0);
+        setDeadline(LOGON_NS, () -> {
+            if (delivery == null) {
+                close(CloseCause.UNAVAILABLE, "order management did not answer the logon in time");
+            }
+        });
     }
 
     public int account() {
@@ -83,6 +104,15 @@ public final class Session {
     /** Order management is known to have applied every request through this one. */
     public long appliedRequest() {
         return Math.max(lastRequestAtLogon, answeredRequest);
+    }
+
+    public boolean isLoggedOn() {
+        return lane != null;
+    }
+
+    /** Whether it was closed because {@link #finish} had nothing more to wait for. */
+    public boolean hasFinished() {
+        return stage == Stage.FINISHED;
     }
 
     long token() {
@@ -197,13 +227,78 @@ public final class Session {
         }
     }
 
+    /**
+     * The trader has sent its last request, and the port still holds some. They get a limited time, and far less if they hold up
+     * cancel-on-disconnect. Only order management knows whether they do, since a session can inherit orders to cancel.
+     */
+    public void expectFinish() {
+        if (stage == Stage.OPEN && !closed) {
+            stage = Stage.LEAVING;
+            setDeadline(TimeUnit.MILLISECONDS.toNanos(TraderSession.CANCEL_DELAY_MS), () -> {
+                if (loginSent) {
+                    call(new OmsCall.Tick(0, List.of(new OmsCall.Departure(account, logon.token()))), done -> {});
+                }
+                setDeadline(
+                        FINISH_NS, () -> close(CloseCause.UNAVAILABLE, "the last requests were not answered in time"));
+            });
+        }
+    }
+
+    /**
+     * The port has submitted the trader's last request. The session closes once all are on their way to order management, or for
+     * a trader who {@code listens}, once the last is answered.
+     */
+    public void finish(boolean listens) {
+        if (closed) {
+            return;
+        }
+        if (lane == null) {
+            closeAsFinished();
+            return;
+        }
+        expectFinish();
+        boolean kept = lane.whenEmpty(() -> {
+            logOut();
+            stage = Stage.AWAITING_ANSWERS;
+            if (!listens || appliedRequest() >= lastRequest) {
+                closeAsFinished();
+            }
+        });
+        if (!kept) {
+            close(CloseCause.UNAVAILABLE, "this gateway holds too many requests of traders who have left");
+        }
+    }
+
+    private void closeAsFinished() {
+        stage = Stage.FINISHED;
+        close(CloseCause.SILENT, "the trader has closed the connection");
+    }
+
+    private void setDeadline(long afterNs, Runnable action) {
+        cancelDeadline();
+        deadline = sessions.timers().deadline(sessions.platform.nanoTime() + afterNs, action);
+    }
+
+    private void cancelDeadline() {
+        if (deadline != null) {
+            deadline.cancel();
+        }
+    }
+
+    private void logOut() {
+        if (loginSent) {
+            loginSent = false;
+            requireNonNull(group).logOut(account, logon.token());
+        }
+    }
+
     /** Ends the session. Whatever has reached order management still takes effect. */
     public void close(CloseCause cause, String detail) {
         if (closed) {
             return;
         }
         closed = true;
-
+        cancelDeadline();
         sessions.traffic.onClose(this, cause);
         sessions.placement.forget(this);
         if (lane != null) {
@@ -218,9 +313,7 @@ public final class Session {
         if (group != null) {
             calls.forEach(group::cancel);
             group.feed.remove(this);
-            if (loginSent) {
-                group.logOut(account, logon.token());
-            }
+            logOut();
         }
         port.close(new TraderMessage.Closed(cause, detail));
     }
@@ -239,11 +332,6 @@ public final class Session {
             close(CloseCause.MALFORMED, "a logon needs a token, and a last report and stream ID of at least 0");
             return;
         }
-        sessions.timers().about(sessions.platform.nanoTime() + LOGON_NS, () -> {
-            if (delivery == null) {
-                close(CloseCause.UNAVAILABLE, "order management did not answer the logon in time");
-            }
-        });
         placeInTurn();
     }
 
@@ -325,6 +413,9 @@ public final class Session {
                         onWaste();
                     }
                     delivery.onLive(report.number, reader);
+                    if (stage == Stage.AWAITING_ANSWERS && answeredRequest >= lastRequest) {
+                        closeAsFinished();
+                    }
                 }
             }
         }

@@ -13,6 +13,7 @@ import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one group's leader whatever has arrived, as one batch a cycle, and keeps it until it is applied. A new
@@ -40,6 +41,7 @@ final class Submitter implements GroupLink.Listener {
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
     private static final int RESUMES_PER_CYCLE = 32;
     private static final int MAX_TOTAL_BYTES = 128 << 20;
+    private static final int MAX_LEFT_BYTES = 32 << 20;
 
     /** A leader pays for each packet. Past a few gateways, they space their batches so that it gets no more in all. */
     private static final int UNSPACED_GATEWAYS = 4;
@@ -58,6 +60,8 @@ final class Submitter implements GroupLink.Listener {
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
     private int backlogBytes;
+    /** The backlogs of traders who have left. They count apart, so that they keep nobody else paused. */
+    private int leftBytes;
 
     private long sentNs;
 
@@ -111,7 +115,7 @@ final class Submitter implements GroupLink.Listener {
 
     void measure(Readings out) {
         out.add(Metric.QUEUE_BYTES, "submitted", unconfirmed.bytes());
-        out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes);
+        out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes + leftBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
         out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + held.size());
     }
@@ -191,6 +195,8 @@ final class Submitter implements GroupLink.Listener {
         private boolean paused;
         private boolean awaitsResume;
         private boolean closed;
+        /** Set once the trader has left. */
+        private @Nullable Runnable onEmpty;
 
         private Lane(long session, TraderPort port, AccountShare share, LongSupplier answeredRequest) {
             this.session = session;
@@ -213,7 +219,7 @@ final class Submitter implements GroupLink.Listener {
             }
             int before = backlog.bytes();
             Submission.request(backlog.tail(), session, request);
-            backlogBytes += backlog.bytes() - before;
+            count(backlog.bytes() - before);
             if (!queued) {
                 queue();
             }
@@ -234,10 +240,35 @@ final class Submitter implements GroupLink.Listener {
             }
         }
 
+        /** Takes no more, and runs {@code then} when all has gone. Returns false if there is no room to keep it until then. */
+        boolean whenEmpty(Runnable then) {
+            if (backlog.bytes() == 0) {
+                then.run();
+                return true;
+            }
+            if (onEmpty == null) {
+                if (backlog.bytes() > (MAX_LEFT_BYTES - leftBytes) / 2) {
+                    return false;
+                }
+                backlogBytes -= backlog.bytes();
+                leftBytes += backlog.bytes();
+            }
+            onEmpty = then;
+            return true;
+        }
+
+        private void count(int bytes) {
+            if (onEmpty == null) {
+                backlogBytes += bytes;
+            } else {
+                leftBytes += bytes;
+            }
+        }
+
         /** Drops what has not gone yet. The trader has no answer to it, and so sends it again. */
         void close() {
             closed = true;
-            backlogBytes -= backlog.bytes();
+            count(-backlog.bytes());
             backlog.clear();
         }
 
@@ -264,12 +295,14 @@ final class Submitter implements GroupLink.Listener {
 
         private void takeTurn() {
             int moved = backlog.moveTo(batch, TURN_BYTES);
-            backlogBytes -= moved;
+            count(-moved);
             roundLeftBytes -= moved;
             sendIfFull();
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();
+            } else if (onEmpty != null && !closed) {
+                onEmpty.run();
             } else if (paused && !awaitsResume) {
                 awaitsResume = true;
                 drained.add(this);

@@ -7,16 +7,18 @@ import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.real.StrangerLimit;
 import io.kestrel.platform.real.TcpInfo;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.TraderMessage;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +36,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private static final long TURN_NS = 1_000_000;
     /** Reading stops at once when this much waits, since on a busy loop the connection's turn may be many reads away. */
     private static final int PAUSE_BYTES = 4 << 10;
-    /** Netty reads a socket to its end once the peer has closed it, paused or not. */
-    private static final int MAX_INBOX_BYTES = 256 << 10;
+    /** More than the read that passes that can bring. But Netty reads a socket to its end once the peer has closed it. */
+    private static final int OPEN_INBOX_BYTES = 256 << 10;
 
-    private static final int MESSAGE_OVERHEAD_BYTES = 48;
     /** Nothing tells of a socket's progress below its watermark, so a long queue is looked at this often. */
     private static final long QUEUE_WATCH_NS = 20_000_000;
 
@@ -48,17 +49,17 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     private final Channel channel;
     private final long openedNs;
-    /** Still as text, which takes a fraction of the memory. */
-    private final ArrayDeque<String> inbox = new ArrayDeque<>();
-
-    private final MemoryPool.Share unread;
-    private int inboxBytes;
-    /** The first of the inbox, decoded. */
-    private @Nullable M head;
+    private final Inbox<M> inbox = new Inbox<>(this::decode);
+    private final MemoryPool.Share held;
 
     private @Nullable Session session;
     private @Nullable Pulse pulse;
     private int stalledWatches;
+    /** What has been read since the session paused it, whether or not that made messages. */
+    private long bytesWhilePaused;
+
+    private boolean overflowed;
+    private boolean inputEnded;
     private boolean greeted;
     private boolean queueWatched;
     private boolean due;
@@ -74,8 +75,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         this.server = server;
         this.channel = channel;
         this.openedNs = server.loop().nanoTime() - TcpInfo.unacceptedNs(channel);
-        this.unread = server.memory().unread().new Share();
-        channel.closeFuture().addListener(gone -> unread.hold(0));
+        this.held = server.memory().unread().new Share();
+        channel.closeFuture().addListener(gone -> countHeld());
         unlessGoneWithin(LOGON_MS, () -> {
             if (session == null) {
                 end(CloseCause.SILENT, "no logon came in time");
@@ -100,6 +101,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Runs after the messages of each turn. */
     protected void afterTurn() {}
+
+    /** Whether a message that has been taken has yet to be submitted. */
+    protected boolean holdsRequests() {
+        return false;
+    }
 
     /** Writes what the protocol can say about the end. */
     protected abstract void onClose(TraderMessage.Closed cause);
@@ -134,12 +140,36 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         }
     }
 
+    /** The trader has sent its last message. Those that wait still get their turns, and then the session ends. */
+    protected final void endInput() {
+        inputEnded = true;
+        if (pulse != null) {
+            pulse.stop();
+        }
+        serveSoon();
+    }
+
+    /** After {@link #endInput}, whether every request is known to have been applied. */
+    protected final boolean hasFinished() {
+        return session == null ? !greeted : session.hasFinished();
+    }
+
+    /** Counts input that makes no message. A trader with too much of it is not read for a while. */
+    public final void onIdleInput() {
+        if (session != null) {
+            session.onWaste();
+        }
+    }
+
     protected final boolean isClosed() {
         return closed;
     }
 
-    /** From now on a trader who sends nothing for three intervals is closed. A message counts when it comes, not at its turn. */
+    /** From now on a trader who sends nothing for three intervals is closed. Any byte counts, as soon as it comes. */
     protected final void startPulse(int intervalMs, Runnable beat) {
+        if (inputEnded) {
+            return;
+        }
         pulse = new Pulse(
                 server.loop(), server.sessions().timers(), intervalMs, beat, cause -> end(CloseCause.SILENT, cause));
         pulse.excuseSilenceWhile(() -> isDeaf() && !TcpInfo.isUnacknowledged(channel));
@@ -151,12 +181,12 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Whether the socket is not read, so that the peer's silence is this side's doing. */
     private boolean isDeaf() {
-        return inboxBytes > PAUSE_BYTES;
+        return inbox.bytes() > PAUSE_BYTES || bytesWhilePaused > PAUSE_BYTES;
     }
 
     /** The most that this trader should leave unread, which is less the more the others do. */
     public final long unreadLimitBytes() {
-        return MemoryPool.allowance(unread.pool().freeBytes());
+        return MemoryPool.allowance(held.pool().freeBytes());
     }
 
     /** Whether more than this is unread, although the socket has been offered all of it. */
@@ -168,7 +198,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     }
 
     protected final boolean hasRoomToWrite() {
-        return channel.isWritable() && unreadBytes() < unreadLimitBytes();
+        return unreadBytes() < Math.min(TextServer.UNREAD_BYTES.high(), unreadLimitBytes());
     }
 
     /** Runs a task later. A connection that goes first is not kept in memory for it. */
@@ -181,7 +211,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (pulse != null) {
             pulse.sent();
         }
-        channel.write(message, channel.voidPromise());
+        if (channel.isActive()) {
+            channel.write(message, channel.voidPromise());
+        } else {
+            ReferenceCountUtil.release(message);
+        }
         serveSoon();
     }
 
@@ -222,6 +256,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     @Override
     public final long unreadBytes() {
+        if (!channel.isActive()) {
+            return 0;
+        }
         return channel.isWritable()
                 ? TextServer.UNREAD_BYTES.high() - channel.bytesBeforeUnwritable()
                 : TextServer.UNREAD_BYTES.high();
@@ -235,6 +272,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     @Override
     public final void pauseReads(boolean pause) {
         paused = pause;
+        bytesWhilePaused = 0;
         serveSoon();
     }
 
@@ -242,6 +280,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     public final void close(TraderMessage.Closed cause) {
         closed = true;
         inbox.clear();
+        countHeld();
         if (pulse != null) {
             pulse.stop();
         }
@@ -252,31 +291,27 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         unlessGoneWithin(LINGER_MS, channel::close);
     }
 
-    /** Netty's codecs ask for more whenever a read has given no message, whatever auto-read says. */
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
-        context.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void read(ChannelHandlerContext first) {
-                if (!isDeaf()) {
-                    first.read();
-                }
-            }
-        });
+        context.pipeline().addFirst(new StrangerLimit(), new Socket());
     }
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
-        if (closed || inboxBytes > MAX_INBOX_BYTES) {
+        if (closed || overflowed) {
             return;
         }
-        inbox.add((String) message);
-        inboxBytes += bytesOf((String) message);
-        if (pulse != null) {
-            pulse.heard();
+        if (!greeted && inbox.isEmpty()) {
+            // This one either logs on or ends the connection.
+            context.pipeline().remove(StrangerLimit.class);
         }
+        inbox.add((String) message);
         if (isDeaf()) {
             channel.config().setAutoRead(false);
+        }
+        if (inbox.bytes() > OPEN_INBOX_BYTES) {
+            countHeld();
+            overflowed = inbox.bytes() > unreadLimitBytes();
         }
     }
 
@@ -292,15 +327,23 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     @Override
     public final void channelInactive(ChannelHandlerContext context) {
-        endLater(CloseCause.SILENT, "the connection was closed");
+        overflowed |= inbox.bytes() > unreadLimitBytes();
+        if (session != null && session.isLoggedOn()) {
+            endInput();
+        } else {
+            endLater(CloseCause.SILENT, "the connection was closed");
+        }
     }
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         Throwable root = failure.getCause() == null ? failure : failure.getCause();
-        endLater(
-                root instanceof IOException ? CloseCause.SILENT : CloseCause.MALFORMED,
-                String.valueOf(root.getMessage()));
+        if (root instanceof IOException) {
+            // Past the codecs, which would first wait to say goodbye.
+            context.pipeline().firstContext().close();
+        } else {
+            endLater(CloseCause.MALFORMED, String.valueOf(root.getMessage()));
+        }
     }
 
     /** For a failure that is noticed inside a call from the session. */
@@ -310,8 +353,10 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     final void serve() {
         due = false;
-        if (inboxBytes > MAX_INBOX_BYTES) {
+        if (overflowed) {
             end(CloseCause.UNAVAILABLE, "too many messages are waiting for their turn");
+        } else if (!greeted && leavesUnread(MemoryPool.FLOOR_BYTES)) {
+            end(CloseCause.SLOW_READER, "too much is unread before the logon");
         }
         try {
             takeMessages();
@@ -329,12 +374,28 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             watchQueue();
             channel.config().setAutoRead(!isDeaf());
         }
+        if (inputEnded && !closed) {
+            part();
+        }
+    }
+
+    private void part() {
+        if (session == null) {
+            end(CloseCause.SILENT, "the connection was closed");
+        } else if (inbox.isEmpty() && !holdsRequests()) {
+            session.finish(channel.isActive());
+        } else {
+            session.expectFinish();
+        }
+    }
+
+    private void countHeld() {
+        held.hold(unreadBytes() + inbox.bytes());
     }
 
     private void watchQueue() {
-        long bytes = channel.isActive() ? unreadBytes() : 0;
-        unread.hold(bytes);
-        if (bytes >= MemoryPool.FLOOR_BYTES && !queueWatched) {
+        countHeld();
+        if (unreadBytes() >= MemoryPool.FLOOR_BYTES && !queueWatched) {
             queueWatched = true;
             long outstanding = isDeaf() ? outstandingBytes() : 0;
             server.sessions().timers().at(server.loop().nanoTime() + QUEUE_WATCH_NS, () -> {
@@ -362,29 +423,40 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 serveSoon();
                 return;
             }
-            headLookedUp = !headLookedUp && lookUp(peek());
+            headLookedUp = !headLookedUp && lookUp(inbox.peek());
             if (!headLookedUp) {
                 onMessage(take());
             }
         }
     }
 
-    private M peek() {
-        if (head == null) {
-            head = decode(inbox.element());
-        }
-        return head;
-    }
-
     private M take() {
-        M message = peek();
-        head = null;
         listedMessages = Math.max(0, listedMessages - 1);
-        inboxBytes -= bytesOf(inbox.remove());
-        return message;
+        return inbox.take();
     }
 
-    private static int bytesOf(String message) {
-        return message.length() + MESSAGE_OVERHEAD_BYTES;
+    /** Stands between the socket and the codecs. */
+    private final class Socket extends ChannelDuplexHandler {
+        /** Netty's codecs ask for more whenever a read has given no message, whatever auto-read says. */
+        @Override
+        public void read(ChannelHandlerContext context) {
+            if (!isDeaf()) {
+                context.read();
+            }
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            if (closed) {
+                bytes.release();
+                return;
+            }
+            if (pulse != null) {
+                pulse.heard();
+            }
+            bytesWhilePaused += paused ? bytes.readableBytes() : 0;
+            context.fireChannelRead(bytes);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.ReportCursor;
@@ -17,6 +18,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.string.StringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -94,7 +96,7 @@ class TextConnectionTest {
                 socket.freezeTime();
                 socket.config().setWriteBufferWaterMark(TextServer.UNREAD_BYTES);
                 Connection connection = new Connection(new TextServer(loop, keys, sessions, memory), socket);
-                socket.pipeline().addLast(connection);
+                socket.pipeline().addLast(new StringDecoder(UTF_8), connection);
                 connection.receive("logon");
                 try {
                     test.accept(connection);
@@ -139,7 +141,7 @@ class TextConnectionTest {
         }
 
         void receive(String message) {
-            socket.writeInbound(message);
+            socket.writeInbound(Unpooled.copiedBuffer(message, UTF_8));
             giveTurns();
         }
 

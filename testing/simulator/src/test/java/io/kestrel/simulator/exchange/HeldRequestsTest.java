@@ -1,6 +1,7 @@
 package io.kestrel.simulator.exchange;
 
 import static io.kestrel.protocol.TimeInForce.GTC;
+import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +11,13 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import io.kestrel.testkit.KnownBug;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +69,29 @@ class HeldRequestsTest {
         hold(2);
 
         assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    void theOrdersGoWhenTheTraderLeavesABacklogBehind() {
+        hold(1);
+        leaveABacklog(alice);
+        alice.session.close();
+        hold(1);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    void theBacklogOfATraderWithNothingToCancelIsEnteredAfterItHasLeft() {
+        Seat bob = floor.logOn(FIRST_ACCOUNT + 1, WATCHED);
+        hold(1);
+        leaveABacklog(bob);
+        bob.order(1, true, GTC);
+        bob.session.close();
+        hold(3);
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(floor.orders(FIRST_ACCOUNT + 1)).hasSize(1);
     }
 
     /** The gateway has stopped reading her, so it would not hear her heartbeats either. */
@@ -157,6 +183,18 @@ class HeldRequestsTest {
         assertThat(List.of(one, other))
                 .filteredOn(seat -> seat.end == CloseCause.SUPERSEDED)
                 .hasSize(1);
+    }
+
+    /** Too little to be paused for, since a simulated link that is paused does not show its close. */
+    private void leaveABacklog(Seat seat) {
+        while (floor.readings()
+                        .values()
+                        .getOrDefault(Metric.QUEUE_BYTES, Map.of())
+                        .getOrDefault("backlog", 0L)
+                == 0) {
+            seat.order(100, true, IOC);
+            floor.world.runFor(5 * World.MILLIS);
+        }
     }
 
     private void floodUntilPaused() {

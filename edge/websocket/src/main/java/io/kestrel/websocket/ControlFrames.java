@@ -1,0 +1,40 @@
+package io.kestrel.websocket;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.util.List;
+
+/**
+ * Leaves the upgrade to Netty, and gives the control frames to the connection. Netty would answer each Ping however much is
+ * unread, and a Close ahead of the messages that came before it.
+ */
+final class ControlFrames extends WebSocketServerProtocolHandler {
+    private final WebSocketConnection connection;
+
+    ControlFrames(WebSocketServerProtocolConfig config, WebSocketConnection connection) {
+        super(config);
+        this.connection = connection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, WebSocketFrame frame, List<Object> out) {
+        if (frame instanceof CloseWebSocketFrame close) {
+            connection.onCloseFrame(close.statusCode());
+        } else if (frame instanceof PingWebSocketFrame) {
+            connection.onPing(ByteBufUtil.getBytes(frame.content()));
+        } else if (frame instanceof PongWebSocketFrame) {
+            connection.onIdleInput();
+        } else {
+            if (!frame.content().isReadable() && !frame.isFinalFragment()) {
+                connection.onIdleInput();
+            }
+            out.add(frame.retain());
+        }
+    }
+}

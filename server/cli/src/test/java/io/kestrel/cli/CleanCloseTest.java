@@ -1,0 +1,127 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TimeInForce;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** In each test a trader with a resting order sends a burst, then cancels, and closes without waiting for an answer. */
+class CleanCloseTest extends SharedVenue {
+    private static final int BURST = 3_000;
+
+    @Test
+    void aCloseFrameIsAnsweredAfterEveryRequestBeforeIt() throws IOException {
+        try (BurstSocket socket = burstAndCancel(1)) {
+            socket.send(BurstSocket.frame(BurstSocket.CLOSE, new byte[] {3, (byte) 232}));
+
+            int accepted = 0;
+            BurstSocket.Frame frame = socket.nextFrame();
+            for (; frame.opcode() != BurstSocket.CLOSE; frame = socket.nextFrame()) {
+                accepted += frame.text().contains("\"accepted\"") ? 1 : 0;
+                assertThat(frame.text()).doesNotContain("\"closed\"");
+            }
+            assertThat(accepted).isEqualTo(BURST + 1);
+            assertThat(frame.status()).isEqualTo(1000);
+        }
+        venue.awaitNoOrders(1);
+    }
+
+    @Test
+    void aCloseFrameIsNotAnsweredAsNormalIfRequestsBeforeItWereDropped() throws IOException {
+        try (BurstSocket socket = BurstSocket.logOn(venue.cluster, 2, 300_000)) {
+            socket.send(
+                    BurstSocket.frames(List.of("{'type':'nonsense'}", "{'type':'cancel_all','request':1}")),
+                    BurstSocket.frame(BurstSocket.CLOSE, new byte[0]));
+
+            assertThat(socket.next()).contains("\"closed\"", "malformed");
+            assertThat(socket.nextFrame().status()).isEqualTo(1011);
+        }
+    }
+
+    @Test
+    void webSocketMessagesBeforeTheEndOfTheStreamAreEntered() throws IOException {
+        try (BurstSocket socket = burstAndCancel(3)) {
+            socket.endOutput();
+            venue.awaitNoOrders(3);
+        }
+    }
+
+    @Test
+    void fixMessagesBeforeALogoutThatIsNotAwaitedAreEntered() throws IOException {
+        try (NumberedFixSession fix = new NumberedFixSession(venue.cluster, 4, 1)) {
+            fix.send("D", "11=resting 55=I1 54=1 40=2 44=1 38=1");
+            fix.readThrough("150=0");
+            for (int order = 0; order < BURST; order++) {
+                fix.send("D", "11=" + order + " 55=I2 54=1 40=2 44=1 38=1 59=3");
+            }
+            fix.send("F", "11=cancel 41=resting 55=I1 54=1");
+            fix.send("5", "");
+            fix.endOutput();
+            venue.awaitNoOrders(4);
+        }
+    }
+
+    @Test
+    void aJavaTradersCloseWaitsForItsAnswers() {
+        CompletableFuture<Trader.Answer> cancel;
+        try (Trader trader = venue.trader(5)) {
+            trader.buy(1, 1, 1, TimeInForce.GTC).join();
+            cancel = burstAndCancel(trader);
+        }
+
+        assertThat(cancel).isCompletedWithValueMatching(Trader.Answer::isAccepted);
+    }
+
+    @Test
+    void aJavaTraderThatItsListenerClosesSendsWhatItWasGiven() throws IOException {
+        TraderListener closer = new TraderListener() {
+            private final CompletableFuture<Trader> own = new CompletableFuture<>();
+
+            @Override
+            public void onOpen(Trader opened) {
+                own.complete(opened);
+            }
+
+            @Override
+            public void onAnswer(Report answer) {
+                if (answer.request == 1) {
+                    var unused = burstAndCancel(own.join());
+                    own.join().close();
+                }
+            }
+        };
+        try (Trader trader = venue.trader(6, TraderOptions.DEFAULT, closer)) {
+            trader.buy(1, 1, 1, TimeInForce.GTC).join();
+            venue.awaitNoOrders(6);
+        }
+    }
+
+    private static CompletableFuture<Trader.Answer> burstAndCancel(Trader trader) {
+        for (int order = 0; order < BURST; order++) {
+            var unused = trader.buy(2, 1, 1, TimeInForce.IOC);
+        }
+        return trader.cancelAll();
+    }
+
+    private BurstSocket burstAndCancel(int account) throws IOException {
+        BurstSocket socket = BurstSocket.logOn(venue.cluster, account, 300_000);
+        String order = "{'type':'new','symbol':'I1','side':'buy','price':'1','quantity':'1','request':";
+        socket.send(BurstSocket.frames(List.of(order + "1}")));
+        assertThat(socket.next()).contains("accepted");
+        List<String> burst = new ArrayList<>();
+        for (int request = 2; request < BURST + 2; request++) {
+            burst.add(order + request + ",'tif':'ioc'}");
+        }
+        burst.add("{'type':'cancel_all','request':" + (BURST + 2) + "}");
+        socket.send(BurstSocket.frames(burst));
+        return socket;
+    }
+}
