@@ -10,9 +10,8 @@ Found by a model that sent 100,000 deposits to a group with little `record_bytes
 
 **Cost.** 8 bytes a held key. It also let a retry with a later time through: see [O23](bug-o23-later-time-paid-twice.md).
 
-**Open.** If the table turns over within a minute and also gets keys without a time, or from a fast clock, new keys still meet the filter. They are then refused as often as
+**What rules 4 left open.** If the table turns over within a minute and also gets keys without a time, or from a fast clock, new keys still meet the filter. They are then refused as often as
 keys without a time are: none in the first 4 million with 48 MB. The refusal moves no funds and names its cause, and more `record_bytes` ends it.
-`RecordsTest.keysWithATimeOfIssueGoOnBesideAFloodOfKeysWithout` is expected to fail.
 
 A copy of such a key may name any time in the minute after its use, just as a new key does. Refusing every copy and no new key therefore means knowing all such
 keys of the last minute exactly. Nothing bounds their number, so in fixed memory one of three things must give: a new key with a time, a new key without, or paying once.
@@ -25,3 +24,12 @@ These options were worked through on paper, and each is worse than the bug:
 | The same, only while keys with a time are in use | The first of those still meets the filter, and then fails somebody else's bulk load |
 | The same, only once the filter is dense | It can become dense within the minute that is already in doubt |
 | A second filter for that minute | It fills as the first does. The test's 15,000 keys would have 34 bits each if they had all of its room |
+
+## Rules 5
+
+With [the time inside the key](bug-o23-later-time-paid-twice.md), a plain key cannot return with a time. So forgetting one raises no bound, and a flood of them does dated keys no harm.
+A key from a fast clock is passed over when room is made, until its time has come. `DatedKeysTest` has both cases, and both failed before.
+
+**Open.** If keys from a fast clock fill the whole table within their lead of at most a minute, or 65,536 rows of it in a row, one must be forgotten. On the smallest node that takes
+500 such transfers a second. New dated keys then meet the filter for up to a minute, as plain ones do. Refusing the fast keys would not help, since a refusal has to be remembered too.
+`datedKeysGoOnThoughAFastClockFillsTheWholeTable` is expected to fail.

@@ -10,7 +10,8 @@ text, so it says nothing of its age.
 | Move the oldest to a Bloom filter, and refuse what it may hold | Never pays twice, and needs nothing of the sender. New keys are refused more and more often |
 | **The filter, and an optional time that skips it** | Chosen. Old scripts go on for many millions more, and those that give a time for good |
 
-All keys enter the filter, with a time or without, so a retry that omits the time is still caught.
+All keys enter the filter, with a time or without, so a retry that omits the time is still caught. One that gave a later time
+was not, so rules 5 moved the time [into the key](bug-o23-later-time-paid-twice.md).
 
 One state machine was sent single deposits under distinct keys, 10 ms of log time apart, every tenth with a time. So the
 last two options ran side by side. Refusals among the latest 1.8 million keys without a time, and 200,000 with one:
