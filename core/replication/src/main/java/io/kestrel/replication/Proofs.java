@@ -9,9 +9,6 @@ import java.util.stream.Stream;
  * before two changes can elect a leader among themselves, in any term, and these are what shows it to be none.
  */
 final class Proofs {
-    static final String FORKED = "two sets of members have each led this group, and this node holds what one of them"
-            + " committed; it takes no part until an operator has chosen between them (docs/operations.md, Old hosts)";
-
     private final History history;
 
     /** Mostly one. After a fork there are two, of which every log lacks one. */

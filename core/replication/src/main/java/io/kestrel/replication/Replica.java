@@ -236,6 +236,11 @@ public final class Replica implements Leadership {
         return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < roles.answersFromIndex();
     }
 
+    @Override
+    public boolean isDisputed() {
+        return agreement.isDisputed();
+    }
+
     public Handovers handovers() {
         return handovers;
     }

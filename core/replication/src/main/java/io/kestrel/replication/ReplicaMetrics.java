@@ -37,6 +37,7 @@ final class ReplicaMetrics {
         out.add(Metric.ALARM, "disk_stuck", replica.history.isDiskStuck(replica.platform.nanoTime()));
         out.add(Metric.ALARM, "log_full", replica.isLogFull());
         out.add(Metric.ALARM, "divergence", replica.agreement.isDisputed());
+        out.add(Metric.ALARM, "two_histories", replica.roles.isForked());
         replica.clock.measure(out);
         for (Member member : replica.members()) {
             Link link = replica.peers.link(member.name());

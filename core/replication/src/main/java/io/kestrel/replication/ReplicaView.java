@@ -24,6 +24,9 @@ public interface ReplicaView {
     /** A readmitted node votes as soon as it holds the log, and answers once it has applied that too. */
     boolean isRecovering();
 
+    /** Whether this node's state differs from a peer's, and no majority has yet sided with it. */
+    boolean isDisputed();
+
     /** Whether the log is keeping up, so that new input is welcome. */
     boolean hasRoom();
 

@@ -106,7 +106,8 @@ final class Roles {
         boolean wasForked = forked;
         forked = proofs.showFork(store.term());
         if (forked && !wasForked) {
-            platform.log("ALARM: " + Proofs.FORKED);
+            platform.log("ALARM: two sets of members have each led this group, and this node holds what one of them"
+                    + " committed; it takes no part until an operator has chosen (docs/operations.md, Old hosts)");
         }
     }
 

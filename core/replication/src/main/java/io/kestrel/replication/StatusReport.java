@@ -17,20 +17,19 @@ record StatusReport(Replica replica) {
                         ? "leader"
                         : replica.roles.current() instanceof Follower ? "follower" : "candidate";
         return new NodeStatus(
-                        replica.name(),
-                        word,
-                        replica.term(),
-                        leader,
-                        explain(leader, trouble),
-                        replica.members(),
-                        replica.history.log.lastIndex(),
-                        replica.history.commitIndex(),
-                        replica.applier.appliedIndex(),
-                        replica.history.snapshots.valid().index(),
-                        digest,
-                        outputs,
-                        inputs)
-                .withAlarms(replica.roles.isForked() ? List.of(Proofs.FORKED) : List.of());
+                replica.name(),
+                word,
+                replica.term(),
+                leader,
+                explain(leader, trouble),
+                replica.members(),
+                replica.history.log.lastIndex(),
+                replica.history.commitIndex(),
+                replica.applier.appliedIndex(),
+                replica.history.snapshots.valid().index(),
+                digest,
+                outputs,
+                inputs);
     }
 
     private String explain(String leader, String trouble) {

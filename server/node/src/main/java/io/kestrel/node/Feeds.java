@@ -156,14 +156,20 @@ final class Feeds {
             readers.clear();
             sorter = null;
         }
-        boolean more = sorter != null && sorter.poll(nowNs);
+        // A peer that repairs its buffers is served even so, since it may be the one that has to decide.
+        boolean disputed = replica.isDisputed();
+        boolean more = sorter != null && !disputed && sorter.poll(nowNs);
         // By index, since an iterator would be garbage at every turn.
         for (int i = 0; i < readers.size(); i++) {
             Session session = readers.get(i);
             boolean served = session.scope() == Scope.NODE || revocations.areKnownFor(session.link.identity());
             for (int j = 0; served && j < session.feeds.size(); j++) {
                 Feed feed = session.feeds.get(j);
-                more |= session.scope() == Scope.NODE ? feed.poll() : pollInShare(session, feed, nowNs);
+                if (session.scope() == Scope.NODE) {
+                    more |= !(disputed && feed.follows()) && feed.poll();
+                } else {
+                    more |= !disputed && pollInShare(session, feed, nowNs);
+                }
             }
             session.feeds.removeIf(Feed::isOver);
         }

@@ -3,8 +3,10 @@ package io.kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.Tuning;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,40 @@ class ExchangedDigestsTest {
         assertThat(scenario.logOf(leader))
                 .filteredOn("no longer leading"::equals)
                 .hasSizeBetween(1, 7);
+    }
+
+    @Test
+    void aFollowerThatDiffersServesNoReader() {
+        third.host().crash();
+        tradeFor(500);
+        DivergenceTest.inventMoney(follower);
+        tradeFor(NOTICED_WITHIN_MS);
+        scenario.forgetHistory();
+        long lastId = scenario.output(follower, "changes-1").last().id();
+
+        var read = scenario.exchange.operator().read(follower, "changes-1", lastId - 1, lastId);
+        scenario.waitSeconds(1);
+
+        assertThat(read).isNotCompleted();
+        assertThat(scenario.sentBy(follower))
+                .doesNotHaveAnyElementsOfTypes(NodeMessage.Messages.class, NodeMessage.Picked.class);
+    }
+
+    @Test
+    void aThirdMemberWithAnEmptyDiskCanStillFetchWhatItNeedsToDecide() {
+        var compacting = new Scenario(3);
+        List<Replica> followers = compacting.peersOf(compacting.awaitLeader("oms-1"));
+        compacting.trade(2_000);
+        compacting.replaceDisk(followers.get(1), SimDisk.Backup.EMPTY);
+        DivergenceTest.inventMoney(followers.get(0));
+        compacting.exchange.traders().send(5);
+        compacting.waitSeconds(1);
+
+        followers.get(1).host().start();
+
+        compacting.awaitLog(followers.get(1), "installed a snapshot");
+        compacting.awaitLog(followers.get(0), "has diverged");
+        compacting.healAndAudit();
     }
 
     private void tradeFor(int millis) {

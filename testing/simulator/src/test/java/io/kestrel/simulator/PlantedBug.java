@@ -105,6 +105,16 @@ enum PlantedBug {
             () -> IntStream.of(110, 160)
                     .forEach(afterMs ->
                             new ExchangedDigestsTest().aLeaderStopsServingAsSoonAsItsOnlyFollowerDiffers(afterMs))),
+    DISPUTED_NODE_SERVES_READERS(
+            "node/Feeds",
+            "replica.isDisputed()",
+            "false",
+            () -> new ExchangedDigestsTest().aFollowerThatDiffersServesNoReader()),
+    DISPUTED_NODE_REPAIRS_NO_PEER(
+            "node/Feeds",
+            "disputed && feed.follows()",
+            "disputed",
+            () -> new ExchangedDigestsTest().aThirdMemberWithAnEmptyDiskCanStillFetchWhatItNeedsToDecide()),
     OUTVOTED_PEER_DISPUTES_AGAIN(
             "replication/Comparison",
             "differs && !differed",
