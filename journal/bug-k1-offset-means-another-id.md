@@ -1,6 +1,6 @@
 # K1: after a lost tail, a stock consumer's offset stood for a later ID
 
-Found by a model that tested release 0.3.0 on real brokers. **One case is open**, after `repair-bus`.
+Found by a model that tested release 0.3.0 on real brokers.
 
 **How it showed.** A stock consumer committed ID 2,731 and stopped. The brokers lost the topic's tail but not the group's offset. Once the topic had
 grown back, Kestrel counted the consumer at 4,909 and deleted what it had never read. Inside the margin, a refill with fewer fences made it skip 10 IDs.
@@ -30,7 +30,7 @@ One transaction now uses up 2,000 offsets. A new topic is filled like any other,
 | Count the lost fences by the producer's epoch | The coordinator's log can be lost too, and the first new fence wipes out the difference |
 | Keep the bookmark in `positions` | It can be put back with the topic, and every fence would need a second broker |
 
-**Open.** After a repair, an offset of the lost tail is believed if it is first committed after the repair, and without a leader epoch. Such a commit is, byte for byte,
+**Left open in 0.4.0.** After a repair, an offset of the lost tail is believed if it is first committed after the repair, and without a leader epoch. Such a commit is, byte for byte,
 that of a consumer which has read that far in the repaired topic, so no rule can count both rightly. Disbelieving both would hold the trim until the venue closes.
 The only cure is never to use the offset again, and Kafka gives out offsets only to records. That means one filler for each skipped ID, which in a new topic is the
 stream's whole history, while output waits. It was not built. Such a consumer's check of the previous ID stops it, and Kafka keeps its messages for `kestrel.keep.ms`.
@@ -41,3 +41,8 @@ The same goes for an offset behind a fence that was lost before any leader had l
 
 **Tests.** In `KafkaHazardTest`: `aRefillPutsNoLaterIdAtAnOffsetOfALostTail`, `anOffsetFromBeforeALostTail...`, `aNewTopicMakesUp...`, and `aRepairFirstMovesBackTheOffsetsOfALostTail`, whose end is
 the open case and is expected to fail. `BookmarksTest`, `KafkaClusterTest.aGroupRemembersThroughASnapshotHowManyFences...`, and `KafkaCursorTest.aStockConsumerThatIsResetTo...`.
+
+## Since 0.4.0
+
+Both cases are closed: [no offset gets a later ID](kafka-offsets.md), and the sightings are gone. The repair's case failed on the old code once its mark was taken off.
+`KafkaLostTailTest.anOffsetBehindTheFencesOfDeposedLeaders...` was seen to fail with the reservation left out.

@@ -22,10 +22,20 @@ behind a stranger's record, and passes over copies and other streams' records. A
 | Bound the IDs in a range by its number of offsets | A skip and a run of copies can cancel, and each run of markers costs a search |
 | Ask the partition which producers have had a marker | It forgets a producer after a day |
 
-**Open.** Batches of releases up to 0.3.0 name no offset. One counts if it has its publisher's header, unless the partition knows its producer for a stranger. That cannot tell
+**Left open in 0.4.0.** Batches of releases up to 0.3.0 name no offset. One counts if it has its publisher's header, unless the partition knows its producer for a stranger. That cannot tell
 a copy of such a record which keeps the header and was written in a transaction, or over a day ago. Telling those would mean reading an upgraded topic whole before each fence.
 So past the sound part the deletion still reads every record.
 
 **Cost.** 24 more bytes in each batch.
 
 **Tests.** `KafkaSearchTest`, whose last check is the open case and is expected to fail, and `KafkaContinuityTest.anOldRecordThatIsWrittenAgainDoesNotMisleadTheDeletion`.
+
+## Since 0.4.0
+
+Closed. The test for a stranger is turned round: an earlier release's batch counts only if its producer ID is that of the topic's first message, or the one that the fencing leader has itself.
+Kafka gives neither to anyone else, and they are read from the records, so nothing expires. Any other batch counts only if it continues the chain. The old check failed on the old code, with a tail of 10 for 300.
+
+The test's copier used the publisher's own transactional ID, and so was the publisher as far as Kafka goes. It now has its own. A program that takes the stream's transactional ID fences its leader, and is outside the promise.
+
+Trusting old headers only below the offset that the watch has found sound was turned down: every search would need `positions`, and a topic without that row would be read whole before its first fence.
+The cost here is such a read of the part that a 0.3.0 publisher wrote after it had had to change its producer ID, until that part is deleted.

@@ -26,9 +26,14 @@ The cursor used to fall back by up to 5 s in either case, and no longer does.
 The first fix made every consumer that opens need the right to write to `consumers`, which a model that tested it found. One without that right now only reads its name.
 The end of `KafkaHazardTest.withoutTheRightToAlter...` shows it.
 
-**Left.** The commands and clients of releases up to 0.3.0 take no turn. A late copy of such a retirement is, byte for byte, a new one: it has no producer ID and no timestamp.
+**Left open in 0.4.0.** The commands and clients of releases up to 0.3.0 take no turn. A late copy of such a retirement is, byte for byte, a new one: it has no producer ID and no timestamp.
 So nobody can drop it without dropping every retirement by those releases. `KafkaCursorTest.aLateCopyOfAnEarlierReleasesRetirement...` is expected to fail.
 
 **Cost.** Two more rows for a change, and one when a consumer opens. Processes that change one name at once may wait up to 2 s for each other.
 
 **Tests.** `KafkaCursorTest`: the two `aLateCopyOf...` cases, `anAbandonedRetirement...` and `aRetirementsLateDeletion...`.
+
+## Since 0.4.0
+
+Closed, and the turns are gone: [the sender's log owns the names](kafka-consumers.md), and the old table refuses writes before its names are taken over. The old test failed on the old code once its mark was taken off.
+`KafkaNamesTest.theOldTablesNames...` delivers such a late copy, and `noLateCopyOfAChange...` and `anAbandonedChange...` have the new kind.

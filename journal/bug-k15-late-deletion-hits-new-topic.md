@@ -1,6 +1,6 @@
 # K15: a late deletion takes unread messages from a topic that has been made again
 
-Suspected by a model that read the fixes for Kafka, and shown on real brokers by the test below. **It is open.**
+Suspected by a model that read the fixes for Kafka, and shown on real brokers by the test below.
 
 **How it shows.** A publisher's request to delete old records is held up. An operator deletes the topic and runs `repair-bus`, and the new topic, led by the same broker, grows past the request's offset.
 The request then arrives, and deletes messages that a named consumer has not read.
@@ -25,3 +25,7 @@ Three ways to have the broker refuse a late request were tried on Kafka 4.4:
 A broker closes an idle connection after ten minutes, which ends the request.
 
 **Test.** `KafkaHazardTest.aLateDeletionTakesMessagesFromANewTopic...` checks what holds, and expects the read to fail.
+
+## Since 0.4.0
+
+Closed: a repair [moves to a topic of another name](kafka-offsets.md), which the request cannot reach. The old test's read failed on the old code, and passes as `KafkaLostTailTest.aLateDeletion...`.

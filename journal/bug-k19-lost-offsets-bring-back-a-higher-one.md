@@ -1,6 +1,6 @@
 # K19: a power cut brought back a consumer's older and higher offset
 
-Found by a model that tested this release on real brokers. Its script was lost, and another model staged it again from a short note. **Three cases are open.**
+Found by a model that tested this release on real brokers. Its script was lost, and another model staged it again from a short note.
 
 **How it showed.** Three consumers read 268 results, committed and were retired. Two of the names were registered again, and told that they held the stream after ID 0.
 The brokers then lost the tail of their groups' offsets, and the third was registered. All three were counted at 268, and got none of those results and no error. One used the Java client.
@@ -23,7 +23,7 @@ The doubt now lasts until the offset has been moved, or a member has committed a
 | Ask where the epochs of `__consumer_offsets` end, or have it synced | It takes rights to a topic that all users of a Kafka share |
 | Commit the number in the consumer's own group | Kafka refuses that while the group has members |
 
-**Open.** A stock consumer asks only Kafka where to start, and its offset cannot be moved while it runs. So one that starts before a leader has moved it back goes on from the higher offset.
+**Left open in 0.4.0.** A stock consumer asks only Kafka where to start, and its offset cannot be moved while it runs. So one that starts before a leader has moved it back goes on from the higher offset.
 A reset that no leader has seen before it is lost leaves no trace anywhere. The same model showed that a name which a client of 0.3.0 both retires and registers gets no number. The leader could commit one; there was no time to try.
 
 **Cost.** One more group for each name and stream, with a commit every 5 s, and a row that outlives its name. If a power cut takes the number, what a stopped stock consumer has committed since a leader last looked is repeated.
@@ -35,3 +35,14 @@ Two helpers of the tests changed with it, and two other models judged both as st
 `LocalKafka.admin()`, which only tests use, has Kafka's default timeouts in place of 3 s.
 
 **Not staged.** By reading, `Consumers.recall` records no doubt if its move is refused, and a sweep's marker that lands just after a power cut could hide the loss.
+
+## Since 0.4.0
+
+Now [the sender's log owns the names](kafka-consumers.md), and no group is used twice, so an offset that comes back belongs to a registration that has ended. `reset-consumer` is a new registration too.
+The markers and `recall` are gone, and with them the two leads that were not staged (N3). A commit names its registration, which closes N1 on Kafka:
+`KafkaCursorTest.noCommitOfANamesFormerHolder...` was seen to fail with every number left at 0. The two old tests failed on the old code once their marks were taken off.
+
+**No fix: a reset that is made with Kafka's own tools.** It writes one record, to `__consumer_offsets`. If a power cut takes that record before anyone has read it, every disk holds the same bytes as in a run
+without the reset, where the higher offset is right. No program can treat the two differently. If a leader had seen it, the offset that returns is the one that the consumer commits after reading those messages again.
+Only a marker told those apart, and only for a consumer that stayed stopped. What is lost is the wish to read again: the consumer had itself committed every message that it skips.
+`KafkaLostOffsetsTest.aResetStands...` expects that case to fail.

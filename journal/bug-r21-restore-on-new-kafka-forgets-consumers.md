@@ -8,6 +8,11 @@ The consumer was then gone from all three streams, and `verify` passed. With ord
 **Fix.** The head keeps them. A Kafka that was kept has their version or a later one, so a name that was retired since stays retired.
 Having the command register the manifest's names lost: it would have to guess whether Kafka is new.
 
-**Limit.** A backup from before rules 4 has no such copy, and needs `repair-bus --consumers-from`.
+**Left open in 0.4.0.** A backup from before rules 4 has no such copy, and needs `repair-bus --consumers-from`.
 
 **Test.** `RestoreOnNewKafkaTest`.
+
+## Since 0.4.0
+
+The limit (N9) is closed. If a snapshot has no names for a stream, the restore gives it those of the manifest, and a Kafka that has newer ones overrules them.
+That is less to do than refusing the restore without `--consumers-from`. `KafkaConsumersUpgradeTest.aBackupFromBeforeRules4...` takes a backup with release 0.3.0, and was seen to fail without the fix.

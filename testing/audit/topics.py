@@ -3,12 +3,13 @@
 import io
 import socket
 import struct
+from collections.abc import Iterable
 
 from cluster import Stuck
 from layout import generation_of
 from wire import decode, number_at
 
-FETCH, METADATA, VERSION = 1, 3, 4
+FETCH, METADATA, VERSION, ALL_TOPICS = 1, 3, 4, -1
 READ_COMMITTED, TRANSACTIONAL, CONTROL = 1, 16, 32
 
 
@@ -25,10 +26,10 @@ class Reply(io.BytesIO):
 
 def read(bootstrap, cluster_id, stream):
     """The topic's messages, as the rows that `kestrel sync` would print."""
-    name = f"kestrel.{cluster_id}.{stream}".encode()
-    topic = struct.pack(">ih", 1, len(name)) + name
     host, port = bootstrap.split(",")[0].rsplit(":", 1)
-    broker = _leader((host, int(port)), topic)
+    leaders = _leaders((host, int(port)))
+    name = _latest(leaders, f"kestrel.{cluster_id}.{stream}")
+    broker, topic = leaders[name], struct.pack(">ih", 1, len(name)) + name.encode()
     rows, offset, end = [], 0, 1
     while offset < end:
         reply = _call(broker, FETCH, struct.pack(">iiiib", -1, 100, 1, 1 << 26, READ_COMMITTED) + topic
@@ -50,15 +51,29 @@ def _call(address, api, body):
         return Reply(incoming.read(int.from_bytes(incoming.read(4), "big"))[4:])
 
 
-def _leader(bootstrap, topic):
-    reply = _call(bootstrap, METADATA, topic + b"\0")
+def _latest(topics: Iterable[str], first: str) -> str:
+    """A repair moves a stream to a topic that is named for its first ID."""
+    moved = [topic for topic in topics if topic.startswith(first + ".from-")]
+    return max(moved, key=lambda topic: int(topic.rsplit("-", 1)[1]), default=first)
+
+
+def _leaders(bootstrap: tuple[str, int]) -> dict[str, tuple[str, int] | None]:
+    """The broker that leads each topic. Kestrel's have one partition."""
+    reply = _call(bootstrap, METADATA, struct.pack(">ib", ALL_TOPICS, 0))
     reply.take("i")
     brokers = {}
     for _ in range(reply.count()):
         (broker,), host, (port,), _ = reply.take("i"), reply.text(), reply.take("i"), reply.text()
         brokers[broker] = host, port
-    reply.text(), reply.take("iih"), reply.text()
-    return brokers[reply.take("bihii")[-1]]
+    reply.text(), reply.take("i")
+    leaders = {}
+    for _ in range(reply.count()):
+        _, name, _ = reply.take("h"), reply.text(), reply.take("b")
+        for _ in range(reply.count()):
+            leaders[name] = brokers.get(reply.take("hii")[-1])
+            for _ in ("replicas", "those in sync"):
+                reply.take(f"{reply.count()}i")
+    return leaders
 
 
 def _committed_values(batches, aborted, offset):

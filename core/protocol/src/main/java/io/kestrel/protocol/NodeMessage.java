@@ -251,6 +251,10 @@ public sealed interface NodeMessage {
     @Tag(73)
     record Skip(long call, String stream, Position to) implements Upkeep {}
 
+    /** With Kafka, has a stream's sender commit a {@code LogCommand.ReplaceRegistry}, and returns its reply. */
+    @Tag(171)
+    record ReplaceRegistry(long call, DirectBuffer command) implements Upkeep {}
+
     /** Any replica answers with its {@link Rules}. */
     @Tag(74)
     record GetRules(long call) implements Upkeep {}

@@ -12,8 +12,9 @@ import java.util.TreeMap;
  */
 public final class Bookmarks {
     public static final int SINCE_RULES = 4;
+    public static final int RESERVING_SINCE_RULES = 5;
 
-    /** The message after {@code id} goes to {@code offset}. */
+    /** The message after {@code id} goes to {@code offset}. A stream that has moved has another name for each of its topics. */
     public record Mark(String stream, long id, long offset) {}
 
     private final NavigableMap<String, Mark> marks = new TreeMap<>();
@@ -32,6 +33,11 @@ public final class Bookmarks {
             marks.put(next.stream, next);
         }
         return lacking;
+    }
+
+    /** Comes before a fence, which may be read and then lost before its mark is logged. The next mark has to make up for these offsets too. */
+    public void reserve(String stream, long offsets) {
+        marks.computeIfPresent(stream, (same, last) -> new Mark(stream, last.id, last.offset + offsets));
     }
 
     List<Mark> all() {

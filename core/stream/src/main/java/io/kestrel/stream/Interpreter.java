@@ -92,6 +92,11 @@ final class Interpreter {
                     .view();
         } else if (command instanceof LogCommand.KeepRegistry keep) {
             reply = LogCommand.CODEC.encode(new LogCommand.KeepRegistry(keep(keep.registry())));
+        } else if (command instanceof LogCommand.ReplaceRegistry replace) {
+            Registry kept = keep(Registry.unseen(replace.next().stream()));
+            reply = Registry.CODEC.encode(keep(kept.replacedBy(replace.next(), replace.seenVersion())));
+        } else if (command instanceof LogCommand.ReserveOffsets reserve) {
+            bookmarks.reserve(reserve.stream(), reserve.offsets());
         } else if (command instanceof LogCommand.Skip skip
                 && open(skip.stream()).skipTo(skip.to())) {
             stream = skip.stream();

@@ -76,9 +76,17 @@ public sealed interface LogCommand {
     @Tag(32)
     record Bookmark(Bookmarks.Mark mark, boolean afterGap) implements LogCommand {}
 
-    /** Replaces the stream's registry, unless its version is 0. The reply is this command with the one that is kept. */
+    /** Rules 4: replaces the stream's registry, unless its version is 0. The reply is this command with the one that is kept. */
     @Tag(33)
     record KeepRegistry(Registry registry) implements LogCommand {}
+
+    /** Replaces the stream's registry with a later one, if it still has that version. The reply is the {@link Registry} that is kept. */
+    @Tag(40)
+    record ReplaceRegistry(long seenVersion, Registry next) implements LogCommand {}
+
+    /** See {@link Bookmarks#reserve}. */
+    @Tag(41)
+    record ReserveOffsets(String stream, long offsets) implements LogCommand {}
 
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}

@@ -28,9 +28,11 @@ public record Positions(
         this(inputs, outputs, revoked, startsGeneration, List.of(), List.of());
     }
 
-    /** Without those of version 4 it has the bytes that earlier releases put into a digest. */
+    /** Without the fields of a later version it has the bytes that earlier releases put into a digest. */
     DirectBuffer sealed() {
-        return bookmarks.isEmpty() && registries.isEmpty() ? ENVELOPE.seal(this, new Writer(), 3) : ENVELOPE.seal(this);
+        int version =
+                registries.stream().anyMatch(Registry::owned) ? 5 : bookmarks.isEmpty() && registries.isEmpty() ? 3 : 4;
+        return ENVELOPE.seal(this, new Writer(), version);
     }
 
     /** The buffer holds the messages after {@code trimmed}, through {@code last}. */

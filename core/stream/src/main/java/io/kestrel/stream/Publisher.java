@@ -333,29 +333,45 @@ public final class Publisher {
         }
 
         @Override
-        public void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
+        public void reserve(String stream, long offsets, Runnable reserved) {
+            if (rules.getAsInt() < Bookmarks.RESERVING_SINCE_RULES) {
+                reserved.run();
+            } else {
+                proposer.propose(new LogCommand.ReserveOffsets(stream, offsets), applied -> reserved.run());
+            }
+        }
+
+        @Override
+        public void bookmark(Bookmarks.Mark mark, boolean afterGap, LongConsumer lacking) {
             if (rules.getAsInt() < Bookmarks.SINCE_RULES) {
                 lacking.accept(0);
                 return;
             }
-            proposer.propose(
-                    new LogCommand.Bookmark(new Bookmarks.Mark(buffer.name(), id, offset), afterGap), applied -> {
-                        DirectBuffer reply = requireNonNull(applied.reply());
-                        lacking.accept(
-                                new Reader().wrap(reply, 0, reply.capacity()).varint());
-                    });
+            proposer.propose(new LogCommand.Bookmark(mark, afterGap), applied -> {
+                DirectBuffer reply = requireNonNull(applied.reply());
+                lacking.accept(new Reader().wrap(reply, 0, reply.capacity()).varint());
+            });
         }
 
         @Override
-        public void keep(Registry registry, Consumer<Registry> kept) {
-            if (rules.getAsInt() < Bookmarks.SINCE_RULES) {
-                Receiver.Session.super.keep(registry, kept);
-                return;
+        public boolean ownsNames() {
+            return rules.getAsInt() >= Registry.OWNED_SINCE_RULES;
+        }
+
+        @Override
+        public void replace(long seenVersion, Registry next, Consumer<Registry> kept) {
+            if (ownsNames()) {
+                proposer.propose(
+                        new LogCommand.ReplaceRegistry(seenVersion, next),
+                        applied -> kept.accept(Registry.CODEC.decode(requireNonNull(applied.reply()))));
+            } else if (rules.getAsInt() >= Bookmarks.SINCE_RULES) {
+                proposer.propose(new LogCommand.KeepRegistry(Registry.unseen(next.stream())), applied -> {
+                    var reply = (LogCommand.KeepRegistry) LogCommand.CODEC.decode(requireNonNull(applied.reply()));
+                    kept.accept(reply.registry());
+                });
+            } else {
+                Receiver.Session.super.replace(seenVersion, next, kept);
             }
-            proposer.propose(new LogCommand.KeepRegistry(registry), applied -> {
-                var reply = (LogCommand.KeepRegistry) LogCommand.CODEC.decode(requireNonNull(applied.reply()));
-                kept.accept(reply.registry());
-            });
         }
 
         @Override

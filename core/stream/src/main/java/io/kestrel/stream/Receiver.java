@@ -64,14 +64,24 @@ public interface Receiver {
             return Position.START;
         }
 
+        /** Has the sender's group commit {@link Bookmarks#reserve}, if its rules allow. */
+        default void reserve(String stream, long offsets, Runnable reserved) {
+            reserved.run();
+        }
+
         /** Has the sender's group commit where the tail lies, and answers as {@link Bookmarks#place} does. */
-        default void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
+        default void bookmark(Bookmarks.Mark mark, boolean afterGap, LongConsumer lacking) {
             lacking.accept(0);
         }
 
-        /** Has the sender's group commit {@link LogCommand.KeepRegistry}. Under earlier rules it keeps none. */
-        default void keep(Registry registry, Consumer<Registry> kept) {
-            kept.accept(Registry.unseen(registry.stream()));
+        /** Whether the group's rules let its log own the consumers' names. */
+        default boolean ownsNames() {
+            return false;
+        }
+
+        /** Has the sender's group commit {@link LogCommand.ReplaceRegistry}. Under earlier rules it only reads. */
+        default void replace(long seenVersion, Registry next, Consumer<Registry> kept) {
+            kept.accept(Registry.unseen(next.stream()));
         }
 
         /** Runs {@code confirmed} once a quorum round that starts after this call proves that the epoch still leads. */

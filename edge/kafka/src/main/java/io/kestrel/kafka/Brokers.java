@@ -24,6 +24,7 @@ final class Brokers implements AutoCloseable {
 
     private final KafkaSettings settings;
     private final Hearing hearing = new Hearing();
+    private final TopicListing listing = new TopicListing(this);
     private @Nullable Roster roster;
     private @Nullable Admin admin;
     private int adminEdition;
@@ -53,6 +54,10 @@ final class Brokers implements AutoCloseable {
                 .thenCompose(loaded -> inAdvance("fence", this::rehearse))
                 .completeOnTimeout(null, MOST_WARM_UP_SECONDS, TimeUnit.SECONDS)
                 .join();
+    }
+
+    TopicListing listing() {
+        return listing;
     }
 
     /** Changes when Kafka drops a broker. Whatever was connected under an earlier edition must be replaced. */
@@ -90,12 +95,12 @@ final class Brokers implements AutoCloseable {
 
     /** A failure in words, for a log or a status line. */
     String explain(RuntimeException failure) {
-        if (failure instanceof KestrelException) {
-            return String.valueOf(failure.getMessage());
-        }
         Throwable root = failure;
-        while (root.getCause() != null) {
+        while (!(root instanceof KestrelException) && root.getCause() != null) {
             root = root.getCause();
+        }
+        if (root instanceof KestrelException) {
+            return String.valueOf(root.getMessage());
         }
         return settings + ": " + root.getClass().getSimpleName() + ": " + root.getMessage();
     }
@@ -121,7 +126,7 @@ final class Brokers implements AutoCloseable {
     private void rehearse() {
         if (edition().isAgreed()) {
             try (var fence =
-                    new Fence(this, new Topics(this).find(settings.names().topic()))) {
+                    new Fence(this, new Topics(this).find(settings.positions().topic()))) {
                 fence.rehearse();
             }
         }

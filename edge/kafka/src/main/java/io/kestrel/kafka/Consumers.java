@@ -1,283 +1,182 @@
 package io.kestrel.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
 import io.kestrel.stream.Registry;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
- * Named consumers. A position is an ordinary group offset, so that a stock consumer can commit it. Offsets expire, so
- * names and positions are also kept in tables that do not. A name's row has the ID after which it was registered, and only
- * a commit takes it further. For one thread.
+ * How far the named consumers have come. A position is an ordinary group offset, so that a stock consumer can commit it. Offsets
+ * expire, so it is also a row of a table. Each registration has a group and a row of its own, so nothing that arrives late, or that
+ * a loss brings back, can move a later one. For one thread.
  */
-final class Consumers implements AutoCloseable {
-    /** The row of a name that holds everything until its start is settled. */
-    private static final byte[] JOINING = {2};
+final class Consumers {
+    /** A name as it stands now, what its row says, and its group's offset. */
+    private record Place(Registry.Name name, OptionalLong keptId, Optional<OffsetAndMetadata> committed) {}
 
-    /** No consumer's name has a dot. This row has the ID through which the topic is about to be deleted. */
-    private static final String DELETING = ".deleting" + Table.RISING;
-
-    private static final String SIGHTING = ".sighting";
-
-    private static final String MARKER = ".marker";
-
-    /** In place of a stream's name, since earlier releases take each of a stream's rows for a consumer. */
-    private static final String REGISTRY = ".registry";
-
-    /** After a stream's name. The names whose rows lie before the offset in this one need no further copy. */
-    private static final String COPIED = ".copied" + Table.RISING;
-
-    /** One consumer's start and position, what the tables have of that, its group's offset, and a sighting that the table lacks. */
-    private record Place(
-            String consumer,
-            long startId,
-            long id,
-            OptionalLong keptId,
-            Optional<OffsetAndMetadata> committed,
-            Optional<Sighting> unrecorded,
-            LossMarker marker,
-            boolean wentBack) {}
-
+    private final Brokers brokers;
     private final GroupOffsets groups;
-    private final KafkaSettings settings;
     private final Probe probe;
-    private final Table names;
     private final Table positions;
 
-    /** The offsets that are in doubt and could not be moved, by stream and consumer. */
-    private final Map<String, Optional<OffsetAndMetadata>> unmoved = new HashMap<>();
-
-    Consumers(Brokers brokers, Probe probe) {
+    Consumers(Brokers brokers, Probe probe, Table positions) {
+        this.brokers = brokers;
         this.groups = new GroupOffsets(brokers);
-        this.settings = brokers.settings();
         this.probe = probe;
-        this.names = new Table(brokers, settings.names(), probe);
-        this.positions = new Table(brokers, settings.positions(), probe);
+        this.positions = positions;
     }
 
-    /** A stream that has no consumer is never trimmed. */
-    static long lowest(List<BusCall.Cursor> cursors) {
-        return cursors.stream().mapToLong(BusCall.Cursor::id).min().orElse(0);
+    /** A registration's row, and the end of its group's name. No consumer's name has a dot. */
+    static String keyOf(String consumer, long number) {
+        return number == 0 ? consumer : consumer + "." + number;
+    }
+
+    static List<BusCall.Cursor> cursorsOf(List<Registry.Name> names) {
+        return names.stream()
+                .map(name -> new BusCall.Cursor(name.consumer(), name.id()))
+                .toList();
+    }
+
+    /** The names, each with the ID that it has committed by now. */
+    List<Registry.Name> look(Registry registry) {
+        return places(registry, partitionOf(registry.stream())).stream()
+                .map(Place::name)
+                .toList();
     }
 
     /**
-     * It writes the name and then reads what is being deleted, and {@link #announceDeletion} does the reverse. So one sees the other.
+     * The same, for the leader, who records a step back at once.
      *
-     * @param requireWanted throws if the caller has given up, since a turn from after that could end a later call's
+     * @param sweep whether to record the other positions too, and to mend offsets that have expired or no longer lead to their place
      */
-    void register(String stream, String consumer, Runnable requireWanted) {
-        Table.Turn name;
-        try {
-            name = names.takeTurn(stream, consumer);
-        } catch (TopicAuthorizationException mayOnlyRead) {
-            if (isRegistered(stream, consumer)) {
-                return;
+    List<Registry.Name> follow(Registry registry, boolean sweep) {
+        TopicPartition partition = partitionOf(registry.stream());
+        List<Place> places = places(registry, partition);
+        for (Place place : places) {
+            long id = place.name.id();
+            if (id < place.keptId.orElse(0) || (sweep && !place.keptId.equals(OptionalLong.of(id)))) {
+                positions.put(registry.stream(), keyOf(place.name), Table.rowOf(id));
             }
-            throw mayOnlyRead;
+            if (sweep && !BusCall.isReserved(place.name.consumer())) {
+                mendOffset(partition, place);
+            }
         }
-        if (isRegistered(stream, consumer)) {
-            return;
-        }
-        Table.Turn position = positions.takeTurn(stream, consumer);
-        requireWanted.run();
-        TopicPartition partition = settings.partition(stream);
-        Probe.End end = probe.end(partition);
-        GroupOffsets.Held held = heldFor(stream, consumer);
-        LossMarker marker = markerOf(consumer, held, positions.of(stream));
-        boolean settled = true;
-        if (held.offset()
-                .filter(offset -> GroupOffsets.ownIdIn(offset).isPresent())
-                .isPresent()) {
-            // A commit that crossed the name's retirement may have left it.
-            settled = groups.delete(stream, consumer);
-        } else if (held.offset().isPresent() && marker.isLost()) {
-            settled = moveOffset(stream, consumer, probe.startOffset(partition));
-        }
-        if (settled) {
-            mark(stream, consumer, marker, position);
-        }
-        position.put(consumer, null);
-        position.put(consumer + SIGHTING, Sighting.ofNoOffset(end.leaderEpoch()).bytes());
-        name.put(consumer, JOINING);
-        long deletingId = Table.idIn(positions.of(stream).get(DELETING)).orElse(0);
-        name.put(consumer, Table.rowOf(Math.max(deletingId, trimmed(partition).id())));
+        return places.stream().map(Place::name).toList();
     }
 
-    /** Comes before a deletion up to that offset. Returns how far all have committed who were not told of it. */
-    long announceDeletion(String stream, long keptOffset) {
-        TopicPartition partition = settings.partition(stream);
-        Optional<Entry> kept = probe.first(partition, keptOffset, probe.stableOffset(partition));
-        if (kept.isEmpty()) {
-            return 0;
-        }
-        positions.put(stream, DELETING, Table.rowOf(kept.get().after().id()));
-        // This changes nothing, but a broker that is out of date cannot then pass off its names as the latest.
-        names.put(stream, DELETING, null);
-        return lowest(cursors(stream));
+    /** A cursor is before the trim point if Kafka has lost what came between. Its reader then gets an error. */
+    BusCall.Cursors describe(Registry registry) {
+        TopicPartition partition = partitionOf(registry.stream());
+        List<BusCall.Cursor> cursors = cursorsOf(look(registry));
+        Position trimmed = trimmed(partition);
+        Position tail = probe.last(partition, probe.end(partition).offset())
+                .map(Probe.Tail::position)
+                .orElse(Position.START);
+        List<BusCall.Holder> holders = registry.names().stream()
+                .filter(name -> name.number() != 0)
+                .map(name -> new BusCall.Holder(name.consumer(), name.number()))
+                .toList();
+        return new BusCall.Cursors("", trimmed, tail, cursors, 0, holders);
     }
 
-    /** See {@link #register}. */
-    void retire(String stream, String consumer, Runnable requireWanted) {
-        Table.Turn name = names.takeTurn(stream, consumer);
-        Table.Turn position = positions.takeTurn(stream, consumer);
-        requireWanted.run();
-        name.put(consumer, null);
-        position.put(consumer, null);
-        position.put(consumer + SIGHTING, null);
-        if (groups.delete(stream, consumer)) {
-            mark(stream, consumer, position);
-        }
-    }
-
-    /** The table comes first, so that {@link #preserve} never finds an offset ahead of it to copy late. */
-    void commit(String stream, String consumer, long id, long nextOffset) {
-        positions.put(stream, consumer, Table.rowOf(id));
+    /** The row comes first, so that {@link #follow} never finds an offset ahead of it to copy late. */
+    void commit(String stream, Registry.Name name, long id, long nextOffset) {
+        positions.put(stream, keyOf(name), Table.rowOf(id));
         try {
-            groups.commit(stream, consumer, id, nextOffset);
+            groups.commit(partitionOf(stream), keyOf(name), id, nextOffset);
         } catch (UnknownMemberIdException running) {
             throw new KestrelException(
-                    "Kafka's group " + settings.name(consumer)
+                    "Kafka's group " + brokers.settings().name(keyOf(name))
                             + " has running members, so nobody else may move its offset. Stop them first",
                     running);
         }
     }
 
-    /** A cursor is before the trim point if Kafka has lost what came between. Its reader then gets an error. */
-    BusCall.Cursors describe(String stream) {
-        TopicPartition partition = settings.partition(stream);
-        List<BusCall.Cursor> cursors = cursorsOf(places(stream));
-        Position trimmed = trimmed(partition);
-        Position tail = probe.last(partition, probe.end(partition).offset())
-                .map(Probe.Tail::position)
-                .orElse(Position.START);
-        return new BusCall.Cursors("", trimmed, tail, cursors);
+    /** Only tidies up after a registration that has ended. */
+    void forget(String stream, Registry.Name name) {
+        positions.put(stream, keyOf(name), null);
+        groups.delete(partitionOf(stream), keyOf(name));
     }
 
-    /** How far each named consumer has committed, for one who will trim by it. So what an offset stood for is recorded first. */
-    List<Registry.Name> named(String stream) {
-        return recordedPlaces(stream, false).stream()
-                .map(place -> new Registry.Name(place.consumer, place.startId, place.id, 0))
-                .toList();
+    /** Whether a name that the log does not know has been used all the same. Release 0.4.0 left a marker's row for each. */
+    boolean hasTraceOf(String stream, String consumer) {
+        Map<String, byte[]> rows = positions.of(stream);
+        return rows.containsKey(consumer) || rows.containsKey(consumer + ".marker");
     }
 
-    /** The same. */
-    List<BusCall.Cursor> cursors(String stream) {
-        return cursorsOf(recordedPlaces(stream, false));
+    /** What the first message of the stream's topic follows, or will. */
+    long idBeforeTopic(String stream) {
+        TopicPartition partition = partitionOf(stream);
+        return Math.max(
+                TopicListing.firstIdOf(partition.topic()) - 1,
+                trimmed(partition).id());
     }
 
-    /** See {@link Registrar}. */
-    long registryVersion(String stream) {
-        return Table.idIn(names.of(REGISTRY).get(stream + Table.RISING)).orElse(0);
-    }
-
-    void setRegistryVersion(String stream, long version) {
-        names.put(REGISTRY, stream + Table.RISING, Table.rowOf(version));
-    }
-
-    /** Where in their table the names' rows lie. */
-    Map<String, Long> rowOffsets(String stream) {
-        return names.offsetsOf(stream);
-    }
-
-    /** Empty until the stream has had a leader that copies names. */
-    OptionalLong copiedOffset(String stream) {
-        return Table.idIn(names.of(REGISTRY).get(stream + COPIED));
-    }
-
-    void setCopiedOffset(String stream, long offset) {
-        names.put(REGISTRY, stream + COPIED, Table.rowOf(offset));
-    }
-
-    /** Puts back the names that have come or gone back since the table's version. */
-    void recall(Registry registry) {
-        String stream = registry.stream();
-        for (Registry.Name lost : registry.names()) {
-            Table.Turn name = names.takeTurn(stream, lost.consumer());
-            // The first look may have been at a broker that is out of date.
-            if (registryVersion(stream) < lost.version()) {
-                recall(stream, lost, name);
-            }
-        }
-        setRegistryVersion(stream, registry.version());
-    }
-
-    /** Copies positions to the table, and mends a stock consumer's offset that has expired, or no longer leads to its place. */
-    void preserve(String stream) {
-        recordedPlaces(stream, true);
-    }
-
-    @Override
-    public void close() {
-        names.close();
-        positions.close();
-    }
-
-    private boolean isRegistered(String stream, String consumer) {
-        byte[] row = names.of(stream).get(consumer);
-        return row != null && !Arrays.equals(row, JOINING);
-    }
-
-    private void recall(String stream, Registry.Name lost, Table.Turn name) {
-        String consumer = lost.consumer();
-        Optional<Place> held = places(stream).stream()
-                .filter(place -> place.consumer.equals(consumer))
-                .findFirst();
-        boolean ahead = held.filter(place -> place.id > lost.id()).isPresent();
-        if (ahead || !isRegistered(stream, consumer)) {
-            Table.Turn position = positions.takeTurn(stream, consumer);
-            position.put(consumer, Table.rowOf(lost.id()));
-            if (ahead) {
-                position.put(consumer + SIGHTING, null);
-                if (moveOffset(stream, consumer, probe.offsetOf(settings.partition(stream), lost.id() + 1))) {
-                    mark(stream, consumer, position);
-                }
-            }
-            name.put(consumer, Table.rowOf(lost.startId()));
-        }
-    }
-
-    /** False if the offset needs a move that Kafka refuses. */
-    private boolean mendOffset(String stream, Place place) {
-        TopicPartition partition = settings.partition(stream);
+    private void mendOffset(TopicPartition partition, Place place) {
+        Registry.Name name = place.name;
         long offset = place.committed.map(OffsetAndMetadata::offset).orElse(-1L);
-        long nextOffset = probe.offsetOf(partition, place.id + 1);
+        long nextOffset = probe.offsetOf(partition, name.id() + 1);
+        long trimmedId = trimmed(partition).id();
         // One whose next message is gone keeps its bad offset, which is how it learns of that.
-        boolean lost = (place.committed.isPresent() || place.id > place.startId)
-                && offset < probe.startOffset(partition)
-                && trimmed(partition).id() <= place.id;
-        long ownId = place.committed
-                .map(held -> GroupOffsets.ownIdIn(held).orElse(0))
-                .orElse(0L);
-        if (offset > nextOffset || ownId > place.id || lost) {
-            return moveOffset(stream, place.consumer, nextOffset);
+        boolean lost = offset < probe.startOffset(partition)
+                && (trimmedId < name.id() || (trimmedId == name.id() && (offset >= 0 || name.id() > name.startId())));
+        if (offset > nextOffset || lost) {
+            try {
+                groups.commit(partition, keyOf(name), 0, nextOffset);
+            } catch (UnknownMemberIdException running) {
+                // Only the group's members may commit for it now.
+            }
         }
-        return true;
     }
 
-    /** It names no ID, which the table has. It could land after the name has gone to another, whose cursor it must not raise. */
-    private boolean moveOffset(String stream, String consumer, long nextOffset) {
-        try {
-            groups.commit(stream, consumer, 0, nextOffset);
-            return true;
-        } catch (UnknownMemberIdException running) {
-            // Only the group's members may commit for it now.
-            return false;
+    private List<Place> places(Registry registry, TopicPartition partition) {
+        Map<String, OffsetAndMetadata> offsets = groups.of(
+                partition, registry.names().stream().map(Consumers::keyOf).toList());
+        Map<String, byte[]> rows = positions.of(registry.stream());
+        List<Place> places = new ArrayList<>();
+        for (Registry.Name name : registry.names()) {
+            OptionalLong keptId = Table.idIn(rows.get(keyOf(name)));
+            Optional<OffsetAndMetadata> committed = Optional.ofNullable(offsets.get(keyOf(name)));
+            long knownId = keptId.orElse(name.id());
+            long id = Math.max(
+                    name.startId(),
+                    committed.map(offset -> idOf(partition, offset, knownId)).orElse(knownId));
+            places.add(new Place(
+                    new Registry.Name(name.consumer(), name.startId(), id, name.version(), name.number()),
+                    keptId,
+                    committed));
         }
+        return places;
+    }
+
+    /**
+     * No offset ever comes to have a later ID than it had. So a stock consumer has read the message before its offset, whenever and
+     * in whichever leader epoch it committed. It resumes from that offset even if it has gone back.
+     */
+    private long idOf(TopicPartition partition, OffsetAndMetadata committed, long knownId) {
+        OptionalLong ownId = GroupOffsets.ownIdIn(committed);
+        if (ownId.isPresent()) {
+            return Math.max(knownId, ownId.getAsLong());
+        }
+        long endOffset = probe.stableOffset(partition);
+        long offset = Math.max(probe.startOffset(partition), Math.min(committed.offset(), endOffset));
+        Optional<Long> lastId =
+                probe.last(partition, offset).map(tail -> tail.position().id());
+        if (lastId.orElse(-1L) >= knownId) {
+            return lastId.orElseThrow();
+        }
+        // With no message after the offset, it is the topic that has gone back.
+        return probe.first(partition, offset, endOffset)
+                .map(next -> lastId.orElse(Math.min(knownId, next.after().id())))
+                .orElse(knownId);
     }
 
     private Position trimmed(TopicPartition partition) {
@@ -289,108 +188,11 @@ final class Consumers implements AutoCloseable {
                 .orElse(Position.START);
     }
 
-    private List<Place> recordedPlaces(String stream, boolean sweep) {
-        // The turns are from before the names are read, so no row lands after its name has been retired.
-        Function<String, Table.Turn> turns = positions.joinTurns(stream);
-        List<Place> places = places(stream);
-        places.forEach(place -> record(stream, place, turns.apply(place.consumer), sweep || place.marker.isLost()));
-        return places;
+    private TopicPartition partitionOf(String stream) {
+        return brokers.listing().recent().partition(stream);
     }
 
-    private void record(String stream, Place place, Table.Turn turn, boolean mend) {
-        if (place.wentBack) {
-            mark(stream, place.consumer, place.marker, turn);
-        }
-        place.unrecorded.ifPresent(seen -> turn.put(place.consumer + SIGHTING, seen.bytes()));
-        if ((mend || place.wentBack) && !place.keptId.equals(OptionalLong.of(place.id))) {
-            turn.put(place.consumer, Table.rowOf(place.id));
-        }
-        if (mend && !BusCall.isReserved(place.consumer)) {
-            String key = stream + "/" + place.consumer;
-            // The loss may have brought back a member that had left. Only a commit shows that one is running.
-            if (!mendOffset(stream, place)
-                    && place.marker.isLost()
-                    && unmoved.computeIfAbsent(key, absent -> place.committed).equals(place.committed)) {
-                return;
-            }
-            unmoved.remove(key);
-            if (!place.wentBack && place.marker.recorded() > 0) {
-                // This ends a doubt, and keeps the marker from expiring.
-                groups.commitMarker(stream, place.consumer, place.marker.recorded());
-            }
-        }
-    }
-
-    private void mark(String stream, String consumer, Table.Turn position) {
-        mark(stream, consumer, markerOf(consumer, heldFor(stream, consumer), positions.of(stream)), position);
-    }
-
-    /** Follows whatever has taken an offset back. */
-    private void mark(String stream, String consumer, LossMarker last, Table.Turn position) {
-        if (!BusCall.isReserved(consumer)) {
-            groups.commitMarker(stream, consumer, last.next());
-            position.put(consumer + MARKER, Table.rowOf(last.next()));
-        }
-    }
-
-    private List<Place> places(String stream) {
-        TopicPartition partition = settings.partition(stream);
-        Map<String, byte[]> named = names.of(stream);
-        int leaderEpoch = probe.end(partition).leaderEpoch();
-        Map<String, GroupOffsets.Held> offsets = groups.of(stream, named.keySet());
-        Map<String, byte[]> kept = positions.of(stream);
-        List<Place> places = new ArrayList<>();
-        offsets.forEach((name, held) -> {
-            Optional<OffsetAndMetadata> committed = held.offset();
-            LossMarker marker = markerOf(name, held, kept);
-            OptionalLong keptId = Table.idIn(kept.getOrDefault(name, named.get(name)));
-            Optional<Sighting> recorded = Sighting.read(kept.get(name + SIGHTING));
-            Sighting before = recorded.orElse(Sighting.ofNoOffset(leaderEpoch));
-            Sighting seen = before.again(leaderEpoch);
-            long id = keptId.orElse(0);
-            if (committed.isPresent()) {
-                // Once the marker is lost, an offset can take its consumer back but no further.
-                long mostId = marker.isLost() ? Math.max(id, before.id()) : Long.MAX_VALUE;
-                OptionalLong ownId = GroupOffsets.ownIdIn(committed.get());
-                if (ownId.isPresent()) {
-                    id = Math.max(id, Math.min(mostId, ownId.getAsLong()));
-                } else {
-                    Sighting next = before.next(probe, partition, committed.get(), leaderEpoch, id);
-                    seen = next.id() > mostId ? seen : next;
-                    id = Math.min(mostId, next.id());
-                }
-            } else if (Table.idIn(named.get(name)).isPresent()) {
-                // Kafka has dropped the offset, or a late copy of a retirement has.
-                id = Math.max(id, before.id());
-            } else {
-                // An earlier release registered it, and would have left the sighting of the name's last holder.
-                seen = Sighting.ofNoOffset(leaderEpoch);
-            }
-            // Up to release 0.3.0 a name had no start. Until it commits it has held the topic where that begins.
-            boolean startless = id == 0 && keptId.isEmpty() && !Arrays.equals(named.get(name), JOINING);
-            long startId = startless
-                    ? trimmed(partition).id()
-                    : Table.idIn(named.get(name)).orElse(0);
-            Optional<Sighting> unrecorded =
-                    Optional.of(seen).filter(now -> !BusCall.isReserved(name) && !recorded.equals(Optional.of(now)));
-            id = Math.max(startId, id);
-            boolean wentBack = seen.offset() < before.offset() || id < keptId.orElse(0);
-            places.add(new Place(name, startId, id, keptId, committed, unrecorded, marker, wentBack));
-        });
-        return places;
-    }
-
-    private GroupOffsets.Held heldFor(String stream, String consumer) {
-        return requireNonNull(groups.of(stream, Set.of(consumer)).get(consumer));
-    }
-
-    private static LossMarker markerOf(String consumer, GroupOffsets.Held held, Map<String, byte[]> kept) {
-        return new LossMarker(Table.idIn(kept.get(consumer + MARKER)).orElse(0), held.marker());
-    }
-
-    private static List<BusCall.Cursor> cursorsOf(List<Place> places) {
-        return places.stream()
-                .map(place -> new BusCall.Cursor(place.consumer, place.id))
-                .toList();
+    private static String keyOf(Registry.Name name) {
+        return keyOf(name.consumer(), name.number());
     }
 }

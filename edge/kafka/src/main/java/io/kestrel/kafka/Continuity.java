@@ -5,6 +5,7 @@ import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Follows every record of a topic, as a stock consumer gets them, and finds those that break the chain of IDs. */
@@ -18,8 +19,9 @@ final class Continuity {
     }
 
     /** For a reader who starts at the first offset that the topic still has. */
-    static Continuity from(long startOffset) {
-        return new Continuity(startOffset == 0 ? Position.START : null);
+    static Continuity from(TopicPartition partition, long startOffset) {
+        return new Continuity(
+                startOffset == 0 && TopicListing.firstIdOf(partition.topic()) == 1 ? Position.START : null);
     }
 
     /** The highest message so far. */

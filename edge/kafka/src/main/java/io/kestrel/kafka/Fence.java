@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -78,6 +79,7 @@ final class Fence implements AutoCloseable {
     private final BrokerLink link;
     private BrokerLink coordinator;
     private BooleanSupplier abandoned = () -> false;
+    private LongConsumer reserve = offsets -> {};
     private long progressNs;
 
     /** Only connects, to the topic's leader and to its coordinator, which disturbs nobody. */
@@ -106,17 +108,24 @@ final class Fence implements AutoCloseable {
         probe.last(topic.partition(), probe.stableOffset(topic.partition()));
     }
 
-    /** Returns once every replica in sync holds the marker. A transactional ID that is beyond use gives way to the next. */
-    Producer mark(BooleanSupplier isAbandoned) {
-        return mark(isAbandoned, 1);
+    /**
+     * Returns once every replica in sync holds the marker. A transactional ID that is beyond use gives way to the next.
+     *
+     * @param reserving commits to the sender's log that this many offsets are about to be used. It runs between getting an epoch
+     *     and writing under it, so any later leader gets a later epoch, and its marker shuts out the reserved write
+     */
+    Producer mark(BooleanSupplier isAbandoned, LongConsumer reserving) {
+        abandoned = isAbandoned;
+        reserve = reserving;
+        return mark(1, 0);
     }
 
-    /** Uses up at least that many offsets, with aborted records. It shuts out whoever has marked before, the caller too. */
-    void fill(long offsets, BooleanSupplier isAbandoned) {
+    /** After {@link #mark}, uses up at least that many reserved offsets, with aborted records. It shuts out whoever has marked before, the caller too. */
+    void fill(long offsets) {
         int most = Math.max(1, Math.min(FILL_BYTES, topic.maxBatchBytes()) / FILLER_BYTES);
         for (long left = offsets; left > 0; ) {
             int records = (int) Math.max(1, Math.min(most, left - 1));
-            mark(isAbandoned, records);
+            mark(records, left);
             left -= records + 1;
         }
     }
@@ -145,15 +154,14 @@ final class Fence implements AutoCloseable {
         return end;
     }
 
-    private Producer mark(BooleanSupplier isAbandoned, int records) {
-        abandoned = isAbandoned;
+    private Producer mark(int records, long reservedOffsets) {
         progressNs = System.nanoTime();
-        Optional<Producer> marked = markAs(topic.name(), records);
+        Optional<Producer> marked = markAs(topic.name(), records, reservedOffsets);
         for (int spare = 1; marked.isEmpty(); spare++) {
             String transactionalId = topic.name() + "." + spare;
             coordinator.close();
             coordinator = connect(brokers, link, transactionalId);
-            marked = markAs(transactionalId, records);
+            marked = markAs(transactionalId, records, reservedOffsets);
         }
         return marked.get();
     }
@@ -196,7 +204,7 @@ final class Fence implements AutoCloseable {
         return new BrokerLink(brokers, new Node(found.nodeId(), found.host(), found.port()));
     }
 
-    private Optional<Producer> markAs(String transactionalId, int records) {
+    private Optional<Producer> markAs(String transactionalId, int records, long reservedOffsets) {
         var init = new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
                 .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
@@ -221,6 +229,9 @@ final class Fence implements AutoCloseable {
             }
             // A coordinator that has lost its tail issues epochs a second time. Asking again raises them.
             if (issued.producerEpoch() > knownEpoch && knownEpoch < RETIRED_EPOCH) {
+                reserve.accept(Math.max(0, records + 1 - reservedOffsets));
+                reservedOffsets = 0;
+                progressNs = System.nanoTime();
                 abortAnchor(transactionalId, issued.producerId(), issued.producerEpoch(), records);
                 known = producers();
                 ProducerState marked = requireLatest(

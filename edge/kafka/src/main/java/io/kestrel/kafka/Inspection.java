@@ -41,7 +41,7 @@ final class Inspection {
         // In this order a setting that has just gone wrong is not named without its effect.
         List<String> found = new ArrayList<>(topics.notesOn(stream));
         if (Settings.refusal(topics::checkTables).isPresent()) {
-            found.add(0, "nothing more of " + stream + " is trimmed until the consumers' topics are in order");
+            found.add(0, "nothing more of " + stream + " is trimmed until the topic of positions is in order");
         }
         notes = List.copyOf(found);
     }

@@ -1,7 +1,9 @@
 package io.kestrel.kafka;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,8 +53,11 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
     public static KafkaSettings read(String bootstrap, String cluster, Path file) {
         Properties given = new Properties();
         if (Files.exists(file)) {
-            try (var text = Files.newBufferedReader(file)) {
-                given.load(text);
+            try {
+                // Some editors start a UTF-8 file with a byte-order mark.
+                given.load(new StringReader(Files.readString(file).replaceFirst("^\\x{FEFF}", "")));
+            } catch (CharacterCodingException e) {
+                throw new IllegalArgumentException(file + " is not UTF-8 text; save it in that encoding", e);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot read " + file, e);
             }
@@ -73,7 +78,12 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         return "Kafka at " + bootstrap;
     }
 
-    /** A stream's topic and transactional ID, or a consumer's group. */
+    /** The group whose offsets are the position of that registration of a consumer. */
+    public String groupOf(String consumer, long registration) {
+        return name(Consumers.keyOf(consumer, registration));
+    }
+
+    /** A stream's first topic and its transactional ID, or a consumer's group. */
     String name(String streamOrConsumer) {
         return "kestrel." + cluster + "." + streamOrConsumer;
     }
@@ -82,12 +92,12 @@ public record KafkaSettings(String bootstrap, String cluster, Map<String, String
         return new TopicPartition(name(stream), 0);
     }
 
-    /** The compacted topic that names the consumers. */
-    TopicPartition names() {
+    /** See {@link OldNames}. */
+    TopicPartition oldNames() {
         return partition("consumers");
     }
 
-    /** The compacted topic in which their positions outlive their groups' offsets. */
+    /** The compacted topic in which the consumers' positions outlive their groups' offsets. */
     TopicPartition positions() {
         return partition("positions");
     }

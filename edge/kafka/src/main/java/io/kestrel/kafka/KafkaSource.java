@@ -128,7 +128,11 @@ final class KafkaSource implements Source {
         boolean due = id > committedId || (id > 0 && System.nanoTime() - committedNs > RECOMMIT_NS);
         if (due && wanted != null) {
             new GroupOffsets(brokers)
-                    .commit(stream, consumer, id, landmarks.offsetAfter(id).orElse(0));
+                    .commit(
+                            brokers.listing().lastKnown().partition(stream),
+                            consumer,
+                            id,
+                            landmarks.offsetAfter(id).orElse(0));
             committedId = id;
             committedNs = System.nanoTime();
         }

@@ -2,7 +2,6 @@ package io.kestrel.kafka;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -26,8 +24,6 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +44,8 @@ final class LeaderLog implements AutoCloseable {
 
     private final Topics.Topic topic;
     private final BrokerLink link;
-    private final Map<Long, Boolean> strangers = new HashMap<>();
+    private final Set<Long> publishers = new HashSet<>();
+    private boolean knowsFirstPublisher;
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
     private boolean following;
 
@@ -80,26 +77,6 @@ final class LeaderLog implements AutoCloseable {
     /** {@code timestamp} is as in {@link ListOffsetsRequest}. Negative if there is no such offset. */
     long offset(long timestamp, IsolationLevel isolation) {
         return ask(timestamp, isolation).offset();
-    }
-
-    /** Where the records of that leader epoch and all earlier ones end. Negative if the log has not got so far. */
-    long endOfEpoch(int epoch) {
-        var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
-        topics.add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
-                .setTopic(topic.name())
-                .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
-                        .setCurrentLeaderEpoch(leaderEpoch)
-                        .setLeaderEpoch(epoch))));
-        var answer = link.call(
-                        OffsetsForLeaderEpochRequest.Builder.forConsumer(topics), OffsetsForLeaderEpochResponse.class)
-                .data()
-                .topics()
-                .iterator()
-                .next()
-                .partitions()
-                .get(0);
-        Errors.forCode(answer.errorCode()).maybeThrow();
-        return answer.endOffset();
     }
 
     /** Waits a moment if nothing from that offset on is committed yet. */
@@ -148,9 +125,14 @@ final class LeaderLog implements AutoCloseable {
     boolean isVouchedFor(Batch batch) {
         return switch (BatchHeaders.originOf(batch.records.get(batch.records.size() - 1))) {
             case PLACED -> true;
-            case EARLIER_RELEASE -> !strangers.computeIfAbsent(batch.producerId, this::isStranger);
+            case EARLIER_RELEASE -> isPublisher(batch.producerId);
             case UNKNOWN -> false;
         };
+    }
+
+    /** Says which producer ID the stream's transactional ID has now. */
+    void onPublisher(long producerId) {
+        publishers.add(producerId);
     }
 
     boolean isFollowing() {
@@ -162,12 +144,26 @@ final class LeaderLog implements AutoCloseable {
         link.close();
     }
 
-    /** Every publisher has had a marker. */
-    private boolean isStranger(long producerId) {
-        return producerId == RecordBatch.NO_PRODUCER_ID
-                || link.producersOf(topic).stream()
-                        .anyMatch(state -> state.producerId() == producerId
-                                && state.coordinatorEpoch().isEmpty());
+    /** A topic's first message is its own, and Kafka gives that one's producer ID to nobody else. */
+    private boolean isPublisher(long producerId) {
+        if (!knowsFirstPublisher && !publishers.contains(producerId)) {
+            long offset = offset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+            while (!knowsFirstPublisher) {
+                Page page = read(offset);
+                if (page.nextOffset == offset) {
+                    throw new TimeoutException(topic.name() + " cannot be read at offset " + offset);
+                }
+                offset = page.nextOffset;
+                page.batches.stream()
+                        .filter(batch -> Entry.decode(batch.records.get(0)) != null)
+                        .findFirst()
+                        .ifPresent(first -> {
+                            publishers.add(first.producerId);
+                            knowsFirstPublisher = true;
+                        });
+            }
+        }
+        return publishers.contains(producerId);
     }
 
     private Page pageOf(long fromOffset, FetchResponse answer) {

@@ -75,11 +75,6 @@ final class Probe implements AutoCloseable {
         return ask(partition, LeaderLog::end);
     }
 
-    /** See {@link LeaderLog#endOfEpoch}. */
-    long endOfEpoch(TopicPartition partition, int leaderEpoch) {
-        return ask(partition, log -> log.endOfEpoch(leaderEpoch));
-    }
-
     /** Where the first record written since then is, or {@link Long#MAX_VALUE} if there is none. */
     long offsetSince(TopicPartition partition, long epochMillis) {
         long offset = offset(partition, epochMillis, IsolationLevel.READ_UNCOMMITTED);

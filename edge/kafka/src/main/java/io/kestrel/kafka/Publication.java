@@ -6,10 +6,9 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Receiver;
 import io.kestrel.stream.Registry;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -18,10 +17,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** One fence's session, as both the loop and the publishing threads see it. */
-final class Publication {
+final class Publication implements SenderLog {
     /** Far above a publisher's window. */
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
@@ -38,7 +40,7 @@ final class Publication {
     private volatile Position trimmed = Position.START;
 
     /** What Kafka holds, unless it has lost its tail. From {@code fencedOffset} on, this session wrote it. */
-    record Held(Fence.Producer producer, long fencedOffset, Position tail, Probe.End end) {}
+    record Held(TopicPartition partition, Fence.Producer producer, long fencedOffset, Position tail, Probe.End end) {}
 
     /** {@code consumedId} stands until Kafka has been asked. */
     Publication(Epoch epoch, Receiver.Session session, Executor loop, long consumedId) {
@@ -96,24 +98,22 @@ final class Publication {
         }));
     }
 
-    /** See {@link Receiver.Session#bookmark}. Empty if the session ends first. */
-    OptionalLong bookmark(long id, long offset, boolean afterGap) throws InterruptedException {
-        var lacking = new AtomicLong();
-        boolean answered = await(done -> session.bookmark(id, offset, afterGap, offsets -> {
-            lacking.set(offsets);
-            done.run();
-        }));
-        return answered ? OptionalLong.of(lacking.get()) : OptionalLong.empty();
+    /** See {@link Receiver.Session#reserve}. This and the next three throw if the session ends first. */
+    void reserve(String stream, long offsets) {
+        this.<Boolean>ask(answer -> session.reserve(stream, offsets, () -> answer.accept(true)));
     }
 
-    /** See {@link Receiver.Session#keep}. Empty if the session ends first. */
-    Optional<Registry> keep(Registry registry) throws InterruptedException {
-        var kept = new AtomicReference<Registry>(registry);
-        boolean answered = await(done -> session.keep(registry, answer -> {
-            kept.set(answer);
-            done.run();
-        }));
-        return answered ? Optional.ofNullable(kept.get()) : Optional.empty();
+    long bookmark(Bookmarks.Mark mark, boolean afterGap) {
+        return this.<Long>ask(answer -> session.bookmark(mark, afterGap, answer::accept));
+    }
+
+    boolean ownsNames() {
+        return this.<Boolean>ask(answer -> answer.accept(session.ownsNames()));
+    }
+
+    @Override
+    public Registry replace(long seenVersion, Registry next) {
+        return ask(answer -> session.replace(seenVersion, next, answer));
     }
 
     /** The next block that has been appended, or null if none comes in time. */
@@ -122,14 +122,19 @@ final class Publication {
         return blocks.poll(waitMs, TimeUnit.MILLISECONDS);
     }
 
-    void onFenced(Fence.Producer producer, Position tail, Probe.End end) {
-        held = new Held(producer, end.offset(), tail, end);
+    void onFenced(TopicPartition partition, Fence.Producer producer, Position tail, Probe.End end) {
+        held = new Held(partition, producer, end.offset(), tail, end);
         report();
     }
 
     void onHeld(Position tail, long endOffset, int messageBytes) {
         Held before = requireNonNull(held);
-        held = new Held(before.producer, before.fencedOffset, tail, new Probe.End(endOffset, before.end.leaderEpoch()));
+        held = new Held(
+                before.partition,
+                before.producer,
+                before.fencedOffset,
+                tail,
+                new Probe.End(endOffset, before.end.leaderEpoch()));
         queuedBytes.addAndGet(-messageBytes);
         report();
     }
@@ -150,6 +155,21 @@ final class Publication {
             over = true;
             session.onFailure(cause);
         });
+    }
+
+    private <T> T ask(Consumer<Consumer<T>> question) {
+        var answer = new AtomicReference<T>();
+        try {
+            if (!await(done -> question.accept(given -> {
+                answer.set(given);
+                done.run();
+            }))) {
+                throw new TimeoutException("the publisher stopped before its group had answered");
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+        return requireNonNull(answer.get());
     }
 
     private boolean await(Consumer<Runnable> question) throws InterruptedException {

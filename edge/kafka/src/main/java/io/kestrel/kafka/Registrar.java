@@ -1,93 +1,152 @@
 package io.kestrel.kafka;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.stream.Registry;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Keeps a stream's names in its sender's log too, and registers again those that Kafka has lost. The table of names gets each
- * {@link Registry}'s version behind its names. So a name that is missing has been retired if that row is there, and otherwise
- * lost. For one thread.
+ * Changes a stream's names, which its sender's log owns. Each change is conditional on the version that was read, so a late copy
+ * does nothing. For one thread.
  */
 final class Registrar {
+    static final int MOST_NAMES = 1024;
+
+    /** With this many remembered, every new name is taken for one that has been used. */
+    private static final int MOST_SPENT_NAMES = 1024;
+
     private final String stream;
+    private final SenderLog log;
+    private final NameCache cache;
     private final Consumers consumers;
-    private @Nullable Publication asked;
-    private Registry latest;
-    private boolean logged;
 
-    Registrar(String stream, Consumers consumers) {
+    Registrar(String stream, SenderLog log, NameCache cache, Consumers consumers) {
         this.stream = stream;
+        this.log = log;
+        this.cache = cache;
         this.consumers = consumers;
-        this.latest = Registry.unseen(stream);
     }
 
-    /**
-     * The names, if they are all that there are, and logged where the rules allow. If not, the next round will have them.
-     *
-     * @param sweep whether it is time to log cursors that have only risen
-     */
-    Optional<List<Registry.Name>> names(Publication session, boolean sweep) throws InterruptedException {
-        OptionalLong copiedOffset = consumers.copiedOffset(stream);
-        // These come first, so that the names have all that they stand for.
-        Map<String, Long> rows = consumers.rowOffsets(stream);
-        List<Registry.Name> names = consumers.named(stream);
-        Predicate<String> isNew = name -> rows.getOrDefault(name, -1L) >= copiedOffset.orElse(Long.MAX_VALUE);
-        if (!vouchFor(names, isNew, session, sweep)) {
-            return Optional.empty();
+    /** The log's names, which Kafka then has too. */
+    Registry current() {
+        Optional<Registry> cached = cache.readLatest(stream);
+        Registry logged = log.read(stream);
+        if (cached.isPresent() && cached.get().version() > logged.version()) {
+            // A restore or a forced admission has taken the log back.
+            return replace(logged, cached.get());
         }
-        long readOffset = rows.values().stream().mapToLong(row -> row + 1).max().orElse(0);
-        if (readOffset > copiedOffset.orElse(0) && (logged || copiedOffset.isPresent())) {
-            consumers.setCopiedOffset(stream, readOffset);
+        if (!logged.owned()) {
+            Registry old = cache.takeOverOldTable(logged);
+            return change(logged, old.names(), old.deletedId(), List.of());
         }
-        return Optional.of(names);
+        if (!cached.equals(Optional.of(logged))) {
+            cache.write(logged);
+        }
+        return logged;
     }
 
-    private boolean vouchFor(List<Registry.Name> names, Predicate<String> isNew, Publication session, boolean sweep)
-            throws InterruptedException {
-        if (!session.equals(asked)) {
-            Optional<Registry> kept = session.keep(Registry.unseen(stream));
-            if (kept.isEmpty()) {
-                return false;
-            }
-            logged = kept.get().version() > 0;
-            latest = logged ? kept.get() : latest;
-            asked = session;
-        }
-        long version = consumers.registryVersion(stream);
-        if (version < latest.version()) {
-            consumers.recall(latest);
-            return false;
-        }
-        List<Registry.Name> next = names.stream()
-                .map(name -> dated(name, isNew.test(name.consumer()), version + 1))
-                .toList();
-        boolean changed =
-                next.size() < latest.names().size() || next.stream().anyMatch(name -> name.version() > version);
-        if (changed) {
-            consumers.setRegistryVersion(stream, version + 1);
-        }
-        if (changed || (sweep && !(logged && next.equals(latest.names())))) {
-            latest = new Registry(stream, changed ? version + 1 : latest.version(), next);
-            logged = latest.version() == 0 || session.keep(latest).equals(Optional.of(latest));
-        }
-        return !session.isOver();
+    /** Raises the version alone, which ends any change that its caller has given up on. */
+    Registry renew(Registry seen) {
+        return advance(seen, seen.names());
     }
 
-    /** A name keeps its version while its cursor only rises, and it is not registered anew. */
-    private Registry.Name dated(Registry.Name name, boolean isNew, long newVersion) {
-        long version = latest.names().stream()
-                .filter(old -> !isNew
-                        && old.consumer().equals(name.consumer())
-                        && old.startId() == name.startId()
-                        && old.id() <= name.id())
-                .map(Registry.Name::version)
+    Registry register(String consumer) {
+        Registry seen = current();
+        if (seen.find(consumer).isPresent()) {
+            return renew(seen);
+        }
+        if (seen.names().size() >= MOST_NAMES) {
+            throw new KestrelException(stream + " has its limit of " + MOST_NAMES + " consumers");
+        }
+        boolean spent = seen.spentNames().size() >= MOST_SPENT_NAMES
+                || seen.spentNames().contains(consumer)
+                || consumers.hasTraceOf(stream, consumer);
+        // An order-management group commits without looking for a number, and its position never goes back.
+        return enter(seen, consumer, firstStartId(seen), spent && !consumer.matches("oms-[0-9]+"));
+    }
+
+    /** Replaces a registration with one that starts earlier. */
+    Registry reset(String consumer, long afterId) {
+        Registry seen = current();
+        long committedId = consumers.look(seen).stream()
+                .filter(name -> name.consumer().equals(consumer))
                 .findFirst()
-                .orElse(newVersion);
-        return new Registry.Name(name.consumer(), name.startId(), name.id(), version);
+                .orElseThrow(() -> new KestrelException(stream + " has no consumer named " + consumer))
+                .id();
+        long firstId = firstStartId(seen);
+        if (afterId < firstId || afterId > committedId) {
+            throw new KestrelException(
+                    consumer + " cannot be taken back to ID " + afterId + ": it has committed through " + committedId
+                            + ", and Kafka keeps " + stream + " after " + firstId);
+        }
+        return enter(seen, consumer, afterId, true);
+    }
+
+    /** Does nothing if that registration has already ended. */
+    Registry retire(Registry.Name name) {
+        Registry seen = current();
+        String consumer = name.consumer();
+        return seen.find(consumer)
+                        .filter(held -> held.number() == name.number())
+                        .isEmpty()
+                ? seen
+                : change(seen, others(seen, consumer).toList(), seen.deletedId(), spending(seen, consumer));
+    }
+
+    /** Logs how far the names have come, for a Kafka that loses their positions. */
+    Registry advance(Registry seen, List<Registry.Name> names) {
+        return change(seen, names, seen.deletedId(), seen.spentNames());
+    }
+
+    /** Comes before a deletion. It fails if a name has come since, and a later one starts after these messages. */
+    Registry announceDeletion(Registry seen, long throughId) {
+        return change(seen, seen.names(), Math.max(seen.deletedId(), throughId), seen.spentNames());
+    }
+
+    private long firstStartId(Registry seen) {
+        return Math.max(seen.deletedId(), consumers.idBeforeTopic(stream));
+    }
+
+    private Registry enter(Registry seen, String consumer, long startId, boolean numbered) {
+        long version = nextVersion(seen);
+        var name = new Registry.Name(consumer, startId, startId, version, numbered ? version : 0);
+        List<Registry.Name> names = Stream.concat(others(seen, consumer), Stream.of(name))
+                .sorted(Comparator.comparing(Registry.Name::consumer))
+                .toList();
+        return replace(seen, new Registry(stream, version, names, true, seen.deletedId(), seen.spentNames()));
+    }
+
+    private Registry change(Registry seen, List<Registry.Name> names, long deletedId, List<String> spentNames) {
+        return replace(seen, new Registry(stream, nextVersion(seen), names, true, deletedId, spentNames));
+    }
+
+    private Registry replace(Registry seen, Registry next) {
+        Registry logged = log.replace(seen.version(), next);
+        if (logged.owned()) {
+            cache.write(logged);
+        }
+        if (!logged.equals(next)) {
+            throw new TimeoutException("others keep changing the consumers of " + stream);
+        }
+        return logged;
+    }
+
+    /** The clock matters only if the log and Kafka have both gone back: it keeps a forgotten number from being used again. */
+    private static long nextVersion(Registry seen) {
+        return Math.max(seen.version() + 1, System.currentTimeMillis());
+    }
+
+    private static Stream<Registry.Name> others(Registry seen, String consumer) {
+        return seen.names().stream().filter(name -> !name.consumer().equals(consumer));
+    }
+
+    private static List<String> spending(Registry seen, String consumer) {
+        return Stream.concat(seen.spentNames().stream(), Stream.of(consumer))
+                .distinct()
+                .limit(MOST_SPENT_NAMES)
+                .toList();
     }
 }

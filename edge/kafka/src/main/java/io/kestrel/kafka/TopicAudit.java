@@ -22,7 +22,7 @@ public record TopicAudit(Optional<String> fault, Optional<Position> runStart) {
     private static final int FETCH_BYTES = 4 << 20;
 
     static TopicAudit of(Brokers brokers, String stream, Duration timeout) {
-        TopicPartition partition = brokers.settings().partition(stream);
+        TopicPartition partition = brokers.listing().now().partition(stream);
         List<TopicPartition> topic = List.of(partition);
         var consumer = brokers.consumer(brokers.edition(), (int) POLL.toMillis(), FETCH_BYTES);
         try {
@@ -30,7 +30,7 @@ public record TopicAudit(Optional<String> fault, Optional<Position> runStart) {
             consumer.seekToBeginning(topic);
             long position = consumer.position(partition, timeout);
             long endOffset = requireNonNull(consumer.endOffsets(topic, timeout).get(partition));
-            Continuity chain = Continuity.from(position);
+            Continuity chain = Continuity.from(partition, position);
             Optional<String> first = Optional.empty();
             long faults = 0;
             for (long movedNs = System.nanoTime(); position < endOffset; ) {
@@ -43,7 +43,7 @@ public record TopicAudit(Optional<String> fault, Optional<Position> runStart) {
                     }
                 } catch (OffsetOutOfRangeException trimmed) {
                     consumer.seekToBeginning(topic);
-                    chain = Continuity.from(consumer.position(partition, timeout));
+                    chain = Continuity.from(partition, consumer.position(partition, timeout));
                 }
                 long reached = consumer.position(partition, timeout);
                 if (reached > position) {

@@ -20,31 +20,32 @@ final class TopicKeeper implements AutoCloseable {
 
     private final Brokers brokers;
     private final String stream;
-    private final TopicPartition partition;
+
     private final Probe probe;
-    private final Consumers consumers;
-    private final Registrar registrar;
+    private final ConsumerTables tables;
     private final TopicWatch watch;
     private final Inspection inspection;
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile Optional<String> trouble = Optional.empty();
     private boolean tablesSound;
     private @Nullable Publication swept;
+    private @Nullable Publication asked;
+    private Registry logged;
     private long rounds;
 
     TopicKeeper(Brokers brokers, String stream, Inspection inspection) {
         this.brokers = brokers;
         this.stream = stream;
-        this.partition = brokers.settings().partition(stream);
+
         this.probe = new Probe(brokers);
-        this.consumers = new Consumers(brokers, probe);
-        this.registrar = new Registrar(stream, consumers);
+        this.tables = new ConsumerTables(brokers, probe);
+        this.logged = Registry.unseen(stream);
         this.watch = new TopicWatch(brokers, stream, probe);
         this.inspection = inspection;
     }
 
     /** Throws a {@link KestrelException} if the session must end. */
-    void round(Publication session) throws InterruptedException {
+    void round(Publication session) {
         requireTail(session);
         session.onStillHeld();
         boolean sweep = ++rounds % ROUNDS_A_SWEEP == 0;
@@ -75,42 +76,62 @@ final class TopicKeeper implements AutoCloseable {
     @Override
     public void close() {
         watch.close();
-        consumers.close();
+        tables.close();
         probe.close();
     }
 
-    private void followConsumers(Publication session, boolean sweep) throws InterruptedException {
+    private void followConsumers(Publication session, boolean sweep) {
         // A fence may have rested on a follower's earlier look at the settings, and may have found a shorter log.
-        if (sweep || !session.equals(swept)) {
+        boolean thorough = sweep || !session.equals(swept);
+        if (thorough) {
             inspection.request();
             var topics = new Topics(brokers);
             topics.checkStream(stream);
             tablesSound = Settings.refusal(topics::checkTables).isEmpty();
-            if (tablesSound) {
-                consumers.preserve(stream);
-            }
-            swept = session;
         }
         if (!tablesSound) {
+            swept = session;
             return;
         }
-        Optional<List<Registry.Name>> names = registrar.names(session, sweep);
-        if (names.isEmpty()) {
-            return;
-        }
-        cursors = names.get().stream()
-                .map(name -> new BusCall.Cursor(name.consumer(), name.id()))
-                .toList();
-        long consumedId = Consumers.lowest(cursors);
+        List<Registry.Name> names = tables.consumers.follow(names(session), thorough);
+        swept = session;
+        cursors = Consumers.cursorsOf(names);
+        // A stream that has no consumer is never trimmed.
+        long consumedId = names.stream().mapToLong(Registry.Name::id).min().orElse(0);
         session.onConsumed(consumedId);
         watch.round(session, sweep);
-        if (sweep) {
-            deleteBefore(consumedId, session.held());
+        if (sweep && logged.owned()) {
+            if (!names.equals(logged.names())) {
+                logged = tables.registrar(stream, session).advance(logged, names);
+            }
+            deleteBefore(consumedId, session);
+            tables.cache.forgetAnswers(stream);
         }
+    }
+
+    /** It goes to the log only if Kafka's copy differs from what it last found there, or a consumer asks. */
+    private Registry names(Publication session) {
+        boolean known = session.equals(asked);
+        if (!(known && logged.owned()) && !session.ownsNames()) {
+            logged = known ? logged : session.read(stream);
+            asked = session;
+            return tables.cache.readOrOld(logged);
+        }
+        List<String> questions = tables.cache.questions(stream, false);
+        if (!known || !questions.isEmpty() || !tables.cache.read(stream).equals(Optional.of(logged))) {
+            logged = tables.registrar(stream, session).current();
+            asked = session;
+            questions.forEach(question -> tables.cache.answer(question, logged));
+        }
+        return logged;
     }
 
     /** An idle publisher would not otherwise notice a lost tail, and consumers would wait for the lost messages. */
     private void requireTail(Publication session) {
+        TopicPartition partition = session.held().partition();
+        if (!brokers.listing().lastKnown().partition(stream).equals(partition)) {
+            throw new KestrelException(stream + " has moved from " + partition.topic());
+        }
         Probe.End reached = session.held().end();
         Probe.End held;
         try {
@@ -128,7 +149,9 @@ final class TopicKeeper implements AutoCloseable {
     }
 
     /** Keeps message {@code consumedId} itself, and the last one that is old enough to go. So the tail always stays. */
-    private void deleteBefore(long consumedId, Publication.Held held) {
+    private void deleteBefore(long consumedId, Publication session) {
+        Publication.Held held = session.held();
+        TopicPartition partition = held.partition();
         long startOffset = probe.startOffset(partition);
         long youngOffset = probe.offsetSince(
                 partition,
@@ -138,7 +161,12 @@ final class TopicKeeper implements AutoCloseable {
                 .orElse(0L);
         long keptId = Math.min(consumedId, oldId);
         long keptOffset = keptId == 0 ? startOffset : Math.min(youngOffset, watch.offsetBefore(keptId));
-        if (keptOffset > startOffset && consumers.announceDeletion(stream, keptOffset) >= keptId) {
+        Optional<Entry> kept = keptOffset > startOffset
+                ? probe.first(partition, keptOffset, probe.stableOffset(partition))
+                : Optional.empty();
+        if (kept.isPresent()) {
+            logged = tables.registrar(stream, session)
+                    .announceDeletion(logged, kept.get().after().id());
             Brokers.await(brokers.admin()
                     .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(keptOffset)))
                     .all());

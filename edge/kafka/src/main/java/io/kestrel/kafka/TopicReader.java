@@ -29,10 +29,11 @@ final class TopicReader implements AutoCloseable {
 
     private final Brokers brokers;
     private final String stream;
-    private final TopicPartition partition;
+
     private final Landmarks landmarks;
     private final Writer messages = new Writer();
     private final Deque<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = new ArrayDeque<>();
+    private TopicPartition partition;
     private @Nullable LeaderLog log;
     private Roster.@Nullable Edition edition;
     private Chain chain = Chain.after(0);
@@ -127,8 +128,10 @@ final class TopicReader implements AutoCloseable {
 
     private LeaderLog log() {
         Roster.Edition latest = brokers.edition();
-        if (log == null || !latest.equals(edition) || (!placed && log.isFollowing())) {
+        TopicPartition current = brokers.listing().lastKnown().partition(stream);
+        if (log == null || !latest.equals(edition) || !current.equals(partition) || (!placed && log.isFollowing())) {
             close();
+            partition = current;
             edition = latest;
             log = new LeaderLog(brokers, new Topics(brokers).find(partition.topic()));
         }
@@ -188,10 +191,11 @@ final class TopicReader implements AutoCloseable {
         return block;
     }
 
-    /** The offsets may have shifted under us, or the record be a stranger's. The gap is real only if a fresh search ends at it too. */
+    /** The offsets may have shifted under us, the stream have moved, or the record be a stranger's. The gap is real only if a fresh search ends at it too. */
     private void onGap(Probe probe, Entry next) {
         placed = false;
-        if (next.offset() != gapOffset) {
+        if (next.offset() != gapOffset
+                || !brokers.listing().now().partition(stream).equals(partition)) {
             gapOffset = next.offset();
             return;
         }

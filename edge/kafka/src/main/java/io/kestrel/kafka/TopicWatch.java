@@ -42,9 +42,10 @@ final class TopicWatch implements AutoCloseable {
     }
 
     private final String stream;
-    private final TopicPartition partition;
+
     private final Probe probe;
     private final Table table;
+    private TopicPartition partition;
     private @Nullable Publication watched;
     private Optional<Mark> mark = Optional.empty();
     private Optional<Mark> stored = Optional.empty();
@@ -66,6 +67,7 @@ final class TopicWatch implements AutoCloseable {
     /** Does a bounded amount of reading. Once it has caught up, it has work only in a sweep. */
     void round(Publication session, boolean sweep) {
         if (!session.equals(watched)) {
+            partition = session.held().partition();
             stored = Mark.read(table.of(stream).get(ROW));
             mark = stored.filter(this::stillHolds);
             watched = session;
@@ -82,7 +84,7 @@ final class TopicWatch implements AutoCloseable {
 
     /**
      * An offset before which every own message has a lower ID than this one, and which is the ID's if a bounded read can tell.
-     * A search could take a copy of an earlier release's record for its original, so past the sound part this reads them all.
+     * Past the sound part it reads every record, since a deletion rests on it.
      */
     long offsetBefore(long id) {
         if (mark.isPresent() && id <= mark.get().last.id()) {
@@ -121,7 +123,8 @@ final class TopicWatch implements AutoCloseable {
             mark = Optional.of(new Mark(fromOffset, own.tail()));
         }
         long endOffset = fromOffset < own.fencedOffset() ? own.fencedOffset() : Math.max(fromOffset, stableOffset);
-        Continuity chain = mark.map(sound -> new Continuity(sound.last)).orElseGet(() -> Continuity.from(startOffset));
+        Continuity chain =
+                mark.map(sound -> new Continuity(sound.last)).orElseGet(() -> Continuity.from(partition, startOffset));
         List<String> found = new ArrayList<>();
         var left = new AtomicInteger(RECORDS_A_ROUND);
         probe.scan(partition, fromOffset, endOffset, record -> {

@@ -5,9 +5,9 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
+import io.kestrel.stream.Bookmarks;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -28,20 +28,19 @@ final class TopicWriter {
 
     private static final long WAKE_MS = 10;
 
+    /** Beyond this a new topic is better than the wait. */
+    static final long MOST_FILLERS = 1_000_000;
+
     private final Brokers brokers;
     private final Standby standby;
-    private final TopicPartition partition;
+    private final String stream;
     private final AtomicLong unsaidGoneId = new AtomicLong();
     private Optional<Epoch> latestSeen = Optional.empty();
-
-    TopicWriter(Brokers brokers, String stream) {
-        this(brokers, stream, new Standby(brokers, stream));
-    }
 
     TopicWriter(Brokers brokers, String stream, Standby standby) {
         this.brokers = brokers;
         this.standby = standby;
-        this.partition = brokers.settings().partition(stream);
+        this.stream = stream;
     }
 
     /** Publishes until the session is over. After an exception only the next session's tail tells what was written. */
@@ -49,11 +48,15 @@ final class TopicWriter {
         requireNotSuperseded(session.epoch());
         try (Fence fence = standby.take()) {
             LeaderLog log = fence.log();
-            Fence.Producer producer = fence.mark(session::isOver);
+            TopicPartition partition = log.topic().partition();
+            String marked =
+                    partition.topic().substring(brokers.settings().name("").length());
+            Fence.Producer producer = fence.mark(session::isOver, offsets -> session.reserve(marked, offsets));
             if (!session.confirmLeadership()) {
                 return;
             }
             Probe.End end = fence.seal(producer);
+            log.onPublisher(producer.id());
             var probe = new Probe(brokers, log);
             Optional<Probe.Tail> last = probe.last(partition, end.offset());
             if (last.map(held -> held.position().id()).orElse(0L)
@@ -61,19 +64,25 @@ final class TopicWriter {
                 unsaidGoneId.set(session.trimmed().id());
             }
             // A broker syncs where its log starts but not the log, so a power cut can empty a topic that has been
-            // trimmed. It then starts again as if it had been trimmed as far as the sender.
+            // trimmed. It then starts again as if it had been trimmed as far as the sender, as a repair's new topic
+            // does.
             Probe.Tail tail = last.orElseGet(() -> {
-                Position start = probe.startOffset(partition) > 0 ? session.trimmed() : Position.START;
-                return new Probe.Tail(start, Optional.empty(), start.id() > 0);
+                boolean atTrim = probe.startOffset(partition) > 0 || TopicListing.firstIdOf(partition.topic()) > 1;
+                return new Probe.Tail(atTrim ? session.trimmed() : Position.START, Optional.empty(), false);
             });
             latestSeen = tail.epoch();
             requireNotSuperseded(session.epoch());
-            OptionalLong lacking = session.bookmark(tail.position().id(), end.offset(), tail.afterGap());
-            if (lacking.isEmpty()) {
-                return;
-            }
-            makeUpForLostFences(fence, session, lacking.getAsLong());
-            session.onFenced(producer, tail.position(), end);
+            // The sender goes on from a founding, whatever the topic holds before that.
+            long afterId = Math.max(
+                    tail.position().id(),
+                    Generations.isFounding(session.trimmed())
+                            ? session.trimmed().id()
+                            : 0);
+            makeUpForLostOffsets(
+                    fence,
+                    session,
+                    session.bookmark(new Bookmarks.Mark(marked, afterId, end.offset()), tail.afterGap()));
+            session.onFenced(partition, producer, tail.position(), end);
             List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
             var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
             appendAll(session, appender, tail.position(), producer.markedNs() + RENEW_NS);
@@ -89,36 +98,18 @@ final class TopicWriter {
         }
     }
 
-    /**
-     * Writes a block that starts beyond the topic's tail, unless the topic has got that far. It takes the publisher's
-     * place to do so, so neither can write behind the other's back.
-     */
-    void appendAfterGap(Block block) {
-        try (Fence fence = standby.take()) {
-            LeaderLog log = fence.log();
-            Fence.Producer producer = fence.mark(() -> false);
-            long endOffset = fence.seal(producer).offset();
-            Optional<Probe.Tail> tail = new Probe(brokers, log).last(partition, endOffset);
-            if (tail.isEmpty() || tail.get().position().id() < block.after().id()) {
-                Epoch epoch = tail.flatMap(Probe.Tail::epoch)
-                        .orElse(new Epoch(brokers.settings().cluster(), 0, 0));
-                List<Header> headers = List.of(BatchHeaders.of(epoch), BatchHeaders.SKIP);
-                var appender = new Appender(
-                        brokers.settings(), log, producer, headers, endOffset, (held, offset, bytes) -> {});
-                appender.add(block);
-                while (!appender.isIdle()) {
-                    appender.poll();
-                }
-            }
-        }
-    }
-
     /** Then no offset comes to have a later ID than it had. The next session has the proof that these fences lack. */
-    private void makeUpForLostFences(Fence fence, Publication session, long lackingOffsets) {
+    private static void makeUpForLostOffsets(Fence fence, Publication session, long lackingOffsets) {
+        String topic = fence.log().topic().name();
+        if (lackingOffsets > MOST_FILLERS && session.trimmed().id() >= TopicListing.firstIdOf(topic)) {
+            throw new KestrelException(
+                    topic + " has lost " + lackingOffsets + " records of its stream, but it is trimmed through "
+                            + session.trimmed().id() + "; run repair-bus");
+        }
         if (lackingOffsets > 0) {
-            fence.fill(lackingOffsets, session::isOver);
+            fence.fill(lackingOffsets);
             throw new ProducerFencedException(
-                    partition.topic() + " had lost fences with its tail, whose offsets have been used up again");
+                    topic + " may have lost fences with a tail, so their offsets have been used up");
         }
     }
 
@@ -126,7 +117,7 @@ final class TopicWriter {
     private void requireNotSuperseded(Epoch epoch) {
         latestSeen.filter(epoch::isBefore).ifPresent(later -> {
             throw new KestrelException("STALE_TERM: generation " + later.generation() + ", term " + later.term()
-                    + " has published to " + partition.topic());
+                    + " has published " + stream);
         });
     }
 

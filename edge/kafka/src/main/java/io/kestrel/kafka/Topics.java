@@ -46,18 +46,14 @@ final class Topics {
 
     private static final Rule CLEAN_ELECTION =
             new Rule("unclean.leader.election.enable", "false", "a replica that lacks committed records could lead");
-    private static final Rule COMPACTED = new Rule("cleanup.policy", "compact", "a consumer could be forgotten");
-    private static final Rule SYNCED_NAMES =
-            new Rule("flush.messages", "1", "a power cut could lose a consumer's name");
+    private static final Rule COMPACTED =
+            new Rule("cleanup.policy", "compact", "a consumer's position could be forgotten");
     private static final Rule SYNCED =
             new Rule("flush.messages", "1", "a power cut could lose what Kafka has acknowledged");
     private static final String LATE = "a delayed batch could land in a log that has lost its tail";
     private static final Rule OWN_TIMES = new Rule("message.timestamp.type", "CreateTime", LATE);
     private static final Rule EXPIRING =
             new Rule("message.timestamp.before.max.ms", Long.toString(Appender.LIFETIME_MS), LATE);
-    /** A partition forgets a producer by the time on its last batch, and {@link Table.Turn} needs it remembered. */
-    private static final Rule BROKERS_TIMES =
-            new Rule("message.timestamp.type", "LogAppendTime", "a late copy could retire or revive a consumer");
 
     private static final List<Rule> STREAM_RULES = List.of(
             CLEAN_ELECTION,
@@ -67,11 +63,10 @@ final class Topics {
             SYNCED,
             OWN_TIMES,
             EXPIRING);
-    private static final List<Rule> NAMES_RULES = List.of(CLEAN_ELECTION, COMPACTED, SYNCED_NAMES, BROKERS_TIMES);
-    private static final List<Rule> POSITIONS_RULES = List.of(CLEAN_ELECTION, COMPACTED, SYNCED, BROKERS_TIMES);
+    private static final List<Rule> POSITIONS_RULES = List.of(CLEAN_ELECTION, COMPACTED, SYNCED);
 
     /** Releases up to 0.3.0 made topics without these, and an upgrade must not stop their output. */
-    private static final Set<Rule> NEWER = Set.of(SYNCED, OWN_TIMES, EXPIRING, BROKERS_TIMES);
+    private static final Set<Rule> NEWER = Set.of(SYNCED, OWN_TIMES, EXPIRING);
 
     /** The newest segment is never compacted, and every reader of a table reads it whole. */
     private static final String TABLE_SEGMENT_BYTES = Integer.toString(1 << 20);
@@ -89,14 +84,12 @@ final class Topics {
         Collection<Node> known = knownBrokers();
         int replicas = Math.min(REPLICAS, known.size());
         Brokerage.of(brokers, known).require(replicas);
+        brokers.listing().now();
         Map<String, List<Rule>> topics = rulesOf(streams);
         create(topics, replicas);
         boolean changed = false;
         for (var topic : topics.entrySet()) {
-            changed |= set(
-                    topic.getKey(),
-                    topic.getValue(),
-                    (rule, actual) -> rule.equals(SYNCED_NAMES) || NEWER.contains(rule));
+            changed |= set(topic.getKey(), topic.getValue(), (rule, actual) -> NEWER.contains(rule));
         }
         if (changed) {
             throw new TimeoutException("the brokers have yet to apply the topics' new settings");
@@ -111,18 +104,31 @@ final class Topics {
                         topic, rules, (rule, actual) -> NEWER.contains(rule) && !actual.isOverridden(rule.setting())));
     }
 
-    void delete(List<String> streams) {
-        List<String> topics = new ArrayList<>(rulesOf(streams).keySet());
-        topics.retainAll(Brokers.await(brokers.admin().listTopics().names()));
-        Brokers.await(brokers.admin().deleteTopics(topics).all());
+    /** Creates the topic in which a stream goes on from that ID, and returns its name. */
+    String move(String stream, long firstId) {
+        String topic = TopicListing.nameFrom(settings.name(stream), firstId);
+        create(Map.of(topic, STREAM_RULES), Math.min(REPLICAS, knownBrokers().size()));
+        if (!brokers.listing().now().has(topic)) {
+            throw new TimeoutException("the brokers have yet to hear of " + topic);
+        }
+        return topic;
+    }
+
+    /** No batch is this small. */
+    void refuseWrites(String topic) {
+        set(topic, List.of(new Rule("max.message.bytes", "1", "it takes writes")), (rule, actual) -> true);
+    }
+
+    private String topicOf(String stream) {
+        return brokers.listing().recent().partition(stream).topic();
     }
 
     /** Settings can change at any time, so publishers check again and again. One replica short loses nothing yet. */
     Topic checkStream(String stream) {
-        return checkExisting(settings.name(stream), stopping(STREAM_RULES), IN_SYNC);
+        return checkExisting(topicOf(stream), stopping(STREAM_RULES), IN_SYNC);
     }
 
-    /** While these are refused, the list of consumers cannot be trusted. */
+    /** While these are refused, the consumers' positions cannot be trusted. */
     void checkTables() {
         rulesOf(List.of()).forEach((topic, rules) -> checkExisting(topic, stopping(rules), IN_SYNC));
     }
@@ -160,9 +166,9 @@ final class Topics {
 
     private Map<String, List<Rule>> rulesOf(List<String> streams) {
         Map<String, List<Rule>> topics = new LinkedHashMap<>();
-        topics.put(settings.names().topic(), NAMES_RULES);
+
         topics.put(settings.positions().topic(), POSITIONS_RULES);
-        streams.forEach(stream -> topics.put(settings.name(stream), STREAM_RULES));
+        streams.forEach(stream -> topics.put(topicOf(stream), STREAM_RULES));
         return topics;
     }
 

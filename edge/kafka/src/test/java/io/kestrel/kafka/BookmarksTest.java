@@ -26,6 +26,17 @@ class BookmarksTest {
         assertThat(place(Generations.start(2) + 10, 291)).isZero();
     }
 
+    @Test
+    void aFenceThatWasReservedIsMadeUpForUnlessItIsFound() {
+        assertThat(place(100, 102)).isZero();
+        log.reserve("", 2);
+        assertThat(place(150, 154)).isZero();
+        log.reserve("", 2);
+        log.reserve("", 2);
+
+        assertThat(place(150, 156)).isEqualTo(2);
+    }
+
     private long place(long id, long offset) {
         return log.place(new Bookmarks.Mark("", id, offset), false);
     }

@@ -16,9 +16,13 @@ final class FirstRelease implements AutoCloseable {
     private final KafkaProducer<byte[], byte[]> producer;
 
     FirstRelease(KafkaSettings settings, String stream) {
+        this(settings, stream, settings.name(stream));
+    }
+
+    FirstRelease(KafkaSettings settings, String stream, String transactionalId) {
         topic = settings.name(stream);
         Map<String, Object> config = new HashMap<>(settings.forProducer().originals());
-        config.put("transactional.id", topic);
+        config.put("transactional.id", transactionalId);
         producer = new KafkaProducer<>(config);
         producer.initTransactions();
     }

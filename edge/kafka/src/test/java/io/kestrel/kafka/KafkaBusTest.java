@@ -65,7 +65,7 @@ class KafkaBusTest extends KafkaScenario {
         try (Leader first = leader(1)) {
             publish(first, 1_000);
         }
-        bus.resumeAt(STREAM, HISTORY.block(50_000, 50_001), TIMEOUT);
+        skipInTopic(HISTORY.block(50_000, 50_001));
         Leader leader = leader(2);
         publish(leader, 120_000);
 
@@ -106,16 +106,13 @@ class KafkaBusTest extends KafkaScenario {
         }
         bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
         TopicPartition partition = settings.partition(STREAM);
-        try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers);
-                var consumers = new Consumers(brokers, probe);
-                var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
+        try (var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
             stock.assign(List.of(partition));
             stock.commitSync(Map.of(partition, new OffsetAndMetadata(400)));
-            consumers.preserve(STREAM);
+            followConsumers(true);
 
             expireOffsetOf("risk");
-            consumers.preserve(STREAM);
+            followConsumers(true);
 
             assertThat(stock.position(partition)).isEqualTo(400);
         }
@@ -134,22 +131,22 @@ class KafkaBusTest extends KafkaScenario {
     }
 
     @Test
-    void theConsumersTopicIsCheckedAgainAndSetupSyncsThatOfTheFirstRelease() {
+    void theTopicOfPositionsIsCheckedAgainAndAWrongSettingStopsOnlyTheTrim() {
         Leader leader = leader(1);
         publish(leader, 10);
 
-        set(settings.names().topic(), "flush.messages", Long.toString(Long.MAX_VALUE));
+        set(settings.positions().topic(), "cleanup.policy", "delete");
 
         // Brokers learn of a setting one by one, and one look may ask several.
         await(
                 () -> leader.notes()
                         .toString()
-                        .matches(".*nothing more of trades-1 is trimmed.*could lose a consumer's name.*"),
+                        .matches(".*nothing more of trades-1 is trimmed.*position could be forgotten.*"),
                 leader.notes()::toString);
         Leader follower = node(1, 1);
         await(() -> follower.notes().equals(leader.notes()), follower.notes()::toString);
         publish(leader, 20);
-        bus.prepare(TIMEOUT);
+        set(settings.positions().topic(), "cleanup.policy", "compact");
         try (var brokers = new Brokers(settings)) {
             await(() -> new Topics(brokers).notesOn(STREAM).isEmpty(), () -> "every broker to have the setting");
         }

@@ -81,7 +81,7 @@ class KafkaContinuityTest extends KafkaScenario {
     void fencesAndARepairsSkipAreNoFault() {
         publishAndStop(1, 100);
         publishAndStop(2, 200);
-        bus.resumeAt(STREAM, HISTORY.block(500, 501), TIMEOUT);
+        skipInTopic(HISTORY.block(500, 501));
         publishAndStop(3, 600);
 
         assertThat(bus.audit(STREAM, TIMEOUT))

@@ -1,5 +1,6 @@
 package io.kestrel.kafka;
 
+import static io.kestrel.testkit.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.StreamConsumer;
@@ -8,221 +9,125 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka does not sync its groups' offsets, so a power cut brings back older ones, which may be higher. */
-@SuppressWarnings("NullAway.Init")
 class KafkaLostOffsetsTest extends LoneBrokerScenario {
-    private static final String OFFSETS = "__consumer_offsets-0";
-
-    private static LocalKafka broker;
-
     private long offsetAfterId0;
-    private long term;
 
-    KafkaLostOffsetsTest() {
-        super(broker);
-    }
-
-    @BeforeAll
-    static void startBroker(@TempDir Path folder) throws IOException {
-        broker = LocalKafka.on(folder, 1);
-        broker.startAll(false, "");
-    }
-
-    @AfterAll
-    static void stopBroker() {
-        broker.close();
+    KafkaLostOffsetsTest(@TempDir Path folder) throws IOException {
+        super(folder);
     }
 
     @BeforeEach
     void publishOneBatch() {
         register("holds-the-trim");
-        publishAndStop(++term, 100);
-        offsetAfterId0 = StockConsumer.lastOffset(kafka.bootstrap(), settings.partition(STREAM)) - 99;
+        publishAndStop(1, 100);
+        offsetAfterId0 = offsetOfId(1);
     }
 
     @Test
-    void aNameThatIsUsedAgainDoesNotGetItsLastHoldersOffset() throws IOException {
+    void aNameThatIsUsedAgainDoesNotGetItsLastHoldersOffsetEvenIfThatIsStillRunning() throws IOException {
         List<String> names = List.of("own", "stock", "later");
         names.forEach(this::register);
-        bus.call(new BusCall.Commit(STREAM, "own", 80), TIMEOUT);
+        commit("own", 80);
         commitOffset("stock", offsetAfterId0 + 80);
         commitOffset("later", offsetAfterId0 + 80);
         copy(OFFSETS);
-        names.forEach(name -> bus.call(new BusCall.Retire(STREAM, name), TIMEOUT));
+        names.forEach(this::retire);
         register("own");
         register("stock");
-        bus.call(new BusCall.Commit(STREAM, "own", 10), TIMEOUT);
+        commit("own", 10);
 
         restartWithCopiesOf(OFFSETS);
-        register("later");
+        try (var former = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("later")))) {
+            former.subscribe(List.of(topic));
+            assertThat(former.poll(TIMEOUT)).isNotEmpty();
+            register("later");
+            former.commitSync();
 
-        assertThat(names).map(this::cursorOf).containsExactly(10L, 0L, 0L);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("own", 10), new BusCall.Cursor("stock", 0));
-        assertThat(idBeforeFirstRecordOf("stock")).isZero();
-        assertThat(idBeforeFirstRecordOf("later")).isZero();
+            assertThat(names).map(this::cursorOf).containsExactly(10L, 0L, 0L);
+            assertThat(idBeforeFirstRecordOf("stock")).isZero();
+            assertThat(idBeforeFirstRecordOf("later")).isZero();
+        }
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("own", 10), new BusCall.Cursor("stock", 0));
         try (var own = StreamConsumer.open(bus, STREAM, "own")) {
             assertThat(own.poll(TIMEOUT).get(0).id()).isEqualTo(11);
         }
     }
 
+    /** The restart gives Kafka the very bytes that it had before the second reset, so nothing could tell of that one. */
     @Test
-    void aResetThatALeaderHasSeenIsMadeAgain() throws IOException {
-        for (String name : List.of("seen", "unseen")) {
+    void aResetStandsWithNoLeaderUnlessItWasMadeWithKafkasOwnTools() throws IOException {
+        for (String name : List.of("ours", "kafkas")) {
             register(name);
             commitOffset(name, offsetAfterId0 + 80);
         }
-        assertThat(leadersLook()).contains(new BusCall.Cursor("seen", 80));
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("ours", 80));
         copy(OFFSETS);
-        commitOffset("seen", offsetAfterId0 + 20);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("seen", 20));
-        commitOffset("unseen", offsetAfterId0 + 20);
+        bus.reset(STREAM, "ours", 20, TIMEOUT);
+        assertThat(idBeforeFirstRecordOf("ours")).isEqualTo(20);
+        commitOffset("kafkas", offsetAfterId0 + 20);
 
         restartWithCopiesOf(OFFSETS);
 
-        assertThat(cursorOf("seen")).isEqualTo(20);
-        expectFailure("K19", () -> assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20));
-        assertThat(leadersLook()).contains(new BusCall.Cursor("seen", 20));
-        assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20);
-        expectFailure("K19", () -> assertThat(cursorOf("unseen")).isEqualTo(20));
-
-        commitOffset("seen", offsetAfterId0 + 80);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("seen", 80));
-    }
-
-    /** A member that commits nothing stands for one that had left, and that the loss has brought back. */
-    @Test
-    void anOffsetThatCannotBeMovedStaysInDoubtUntilAMemberCommits() throws IOException {
-        List<String> names = List.of("silent", "later", "running");
-        for (String name : names) {
-            register(name);
-            commitOffset(name, offsetAfterId0 + 80);
-        }
-        copy(OFFSETS);
-        names.forEach(name -> bus.call(new BusCall.Retire(STREAM, name), TIMEOUT));
-        register("silent");
-        register("running");
-        restartWithCopiesOf(OFFSETS);
-
-        try (var silent = memberOf("silent");
-                var later = memberOf("later");
-                var running = memberOf("running")) {
-            List.of(silent, later, running)
-                    .forEach(member -> assertThat(member.poll(TIMEOUT)).isNotEmpty());
-            register("later");
-            try (Leader leader = leader(++term)) {
-                await(() -> !leader.consumers().isEmpty(), () -> "its first look");
-                assertThat(names).map(this::cursorOf).containsOnly(0L);
-
-                running.commitSync();
-                await(() -> cursorOf("running") == 100, () -> "the commit to count");
-            }
-        }
-
-        leader(++term);
-        await(
-                () -> idBeforeFirstRecordOf("silent") == 0 && idBeforeFirstRecordOf("later") == 0,
-                () -> "the offsets to be moved");
-    }
-
-    @Test
-    void aRetirementThatCannotDeleteTheOffsetLeavesItInDoubt() throws IOException {
-        register("risk");
-        commitOffset("risk", offsetAfterId0 + 80);
-        copy(OFFSETS);
-        bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT);
-        register("risk");
-        restartWithCopiesOf(OFFSETS);
-
-        try (var member = memberOf("risk")) {
-            assertThat(member.poll(TIMEOUT)).isNotEmpty();
-            bus.call(new BusCall.Retire(STREAM, "risk"), TIMEOUT);
-            register("risk");
-
-            assertThat(cursorOf("risk")).isZero();
-        }
-    }
-
-    @Test
-    void aNameThatAnEarlierReleaseUsesAgainStillGetsItsLastHoldersOffset() throws IOException {
-        register("risk");
-        bus.call(new BusCall.Commit(STREAM, "risk", 80), TIMEOUT);
-        copy(OFFSETS);
-        expireOffsetOf("risk");
-        try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers);
-                var names = new Table(brokers, settings.names(), probe);
-                var positions = new Table(brokers, settings.positions(), probe)) {
-            positions.put(STREAM, "risk", null);
-            names.put(STREAM, "risk", null);
-            names.put(STREAM, "risk", new byte[] {1});
-        }
-        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 0));
-
-        restartWithCopiesOf(OFFSETS);
-
-        expectFailure("K19", () -> assertThat(cursorOf("risk")).isZero());
+        assertThat(cursorOf("ours")).isEqualTo(20);
+        assertThat(idBeforeFirstRecordOf("ours")).isLessThanOrEqualTo(20);
+        assertThat(firstLookOf(3)).contains(new BusCall.Cursor("ours", 20));
+        assertThat(idBeforeFirstRecordOf("ours")).isEqualTo(20);
+        long undone = cursorOf("kafkas");
+        expectFailure("K19", () -> assertThat(undone).isEqualTo(20));
     }
 
     @Test
     void aResetOutlivesTheLossOfAllOfItsGroupsOffsetsBeforeTheNextSweep() {
         register("risk");
         commitOffset("risk", offsetAfterId0 + 80);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 80));
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("risk", 80));
         commitOffset("risk", offsetAfterId0 + 20);
-        try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers);
-                var consumers = new Consumers(brokers, probe)) {
-            await(() -> consumers.cursors(STREAM).contains(new BusCall.Cursor("risk", 20)), () -> "one round");
-        }
+        followConsumers(false);
 
         expireOffsetOf("risk");
 
         assertThat(cursorOf("risk")).isEqualTo(20);
     }
 
+    /** Some clients repeat the epoch of their group's stored offset for ever. */
     @Test
-    void aNewLeaderEpochWithNoLossRepeatsNothing() throws IOException {
+    void aNewLeaderEpochWithNoLossRepeatsNothingWhicheverEpochACommitNames() throws IOException {
         register("risk");
         commitOffset("risk", offsetAfterId0 + 100);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 100));
-        commitOffset("risk", offsetAfterId0 + 20);
-        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 20));
-        try (var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
-            stock.assign(List.of(settings.partition(STREAM)));
-            for (int read = 20; read < 100; ) {
-                read += stock.poll(TIMEOUT).count();
-            }
-            stock.commitSync();
-        }
-        long committed = offsetOf("risk");
-
         restartWithCopiesOf();
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("risk", 100));
+        assertThat(offsetOf("risk")).isEqualTo(offsetAfterId0 + 100);
+        publishAndStop(3, 200);
+        var stale = new OffsetAndMetadata(offsetOfId(200) + 1, Optional.of(0), "");
 
-        assertThat(leadersLook()).contains(new BusCall.Cursor("risk", 100));
-        assertThat(offsetOf("risk")).isEqualTo(committed);
+        Brokers.await(admin.alterConsumerGroupOffsets(groupOf("risk"), Map.of(settings.partition(STREAM), stale))
+                .all());
+
+        assertThat(firstLookOf(4)).contains(new BusCall.Cursor("risk", 200));
+        assertThat(offsetOf("risk")).isEqualTo(stale.offset());
     }
 
-    private KafkaConsumer<byte[], byte[]> memberOf(String name) {
-        var member = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name(name)));
-        member.subscribe(List.of(topic));
-        return member;
-    }
+    @Test
+    void groupOffsetsThatAreOlderThanTheTopicCostAStockConsumerRepeatsAndOursNothing() throws IOException {
+        List.of("own", "stock").forEach(this::register);
+        commit("own", 20);
+        commitOffset("stock", offsetAfterId0 + 20);
+        copy(OFFSETS);
+        commit("own", 80);
+        commitOffset("stock", offsetAfterId0 + 80);
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("stock", 80));
 
-    private void register(String name) {
-        bus.call(new BusCall.Register(STREAM, name), TIMEOUT);
-    }
+        restartWithCopiesOf(OFFSETS);
 
-    private List<BusCall.Cursor> leadersLook() {
-        try (Leader leader = leader(++term)) {
-            await(() -> !leader.consumers().isEmpty(), () -> "its first look");
-            return leader.consumers();
-        }
+        assertThat(cursorOf("own")).isEqualTo(80);
+        assertThat(cursorOf("stock")).isEqualTo(20);
+        assertThat(idBeforeFirstRecordOf("stock")).isEqualTo(20);
     }
 }

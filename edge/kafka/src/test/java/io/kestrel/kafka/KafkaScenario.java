@@ -2,10 +2,11 @@ package io.kestrel.kafka;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Registry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,7 @@ abstract class KafkaScenario {
     final LocalKafka kafka;
     final KafkaSettings settings;
     final String topic;
+    final GroupLog log = new GroupLog();
     final KafkaBus bus;
     final Admin admin;
     private final List<Leader> leaders = new ArrayList<>();
@@ -53,24 +55,31 @@ abstract class KafkaScenario {
         this.kafka = kafka;
         this.settings = new KafkaSettings(kafka.bootstrap(), "c" + CLUSTERS.incrementAndGet(), Map.of(), 0);
         this.topic = settings.name(STREAM);
-        this.bus = new KafkaBus(settings, List.of(STREAM));
+        this.bus = new KafkaBus(settings, List.of(STREAM), log);
         this.admin = kafka.admin();
     }
 
     @BeforeEach
-    void createTopics() {
+    void createTopics() throws IOException {
+        startKafka();
         bus.prepare(TIMEOUT);
     }
 
     @AfterEach
-    void closeClients() {
+    void closeClients() throws IOException {
         leaders.forEach(Leader::close);
         bus.close();
         admin.close();
+        stopKafka();
     }
 
+    /** For a test that has brokers of its own. */
+    void startKafka() throws IOException {}
+
+    void stopKafka() throws IOException {}
+
     Leader node(long generation, long term) {
-        var leader = new Leader(settings, STREAM, HISTORY, generation, term);
+        var leader = new Leader(settings, STREAM, HISTORY, generation, term, log);
         leaders.add(leader);
         return leader;
     }
@@ -118,19 +127,18 @@ abstract class KafkaScenario {
     /** As a stock consumer does that gives no leader epoch. */
     void commitOffset(String consumer, long offset) {
         Brokers.await(admin.alterConsumerGroupOffsets(
-                        settings.name(consumer), Map.of(settings.partition(STREAM), new OffsetAndMetadata(offset)))
+                        groupOf(consumer), Map.of(settings.partition(STREAM), new OffsetAndMetadata(offset)))
                 .all());
     }
 
     long offsetOf(String consumer) {
-        var offsets = Brokers.await(
-                admin.listConsumerGroupOffsets(settings.name(consumer)).partitionsToOffsetAndMetadata());
+        var offsets =
+                Brokers.await(admin.listConsumerGroupOffsets(groupOf(consumer)).partitionsToOffsetAndMetadata());
         return requireNonNull(offsets.get(settings.partition(STREAM))).offset();
     }
 
     void expireOffsetOf(String consumer) {
-        Brokers.await(
-                admin.deleteConsumerGroups(List.of(settings.name(consumer))).all());
+        Brokers.await(admin.deleteConsumerGroups(List.of(groupOf(consumer))).all());
     }
 
     void recreateTopic() {
@@ -139,10 +147,61 @@ abstract class KafkaScenario {
         bus.prepare(TIMEOUT);
     }
 
-    /** For a check that an open bug breaks. */
-    static void expectFailure(String bug, Runnable check) {
-        assertThatThrownBy(check::run, bug + " no longer shows: unmark this, and take it out of the README")
-                .isInstanceOf(AssertionError.class);
+    BusCall.Cursors register(String name) {
+        return bus.call(new BusCall.Register(STREAM, name), TIMEOUT);
+    }
+
+    BusCall.Cursors retire(String name) {
+        return bus.call(new BusCall.Retire(STREAM, name), TIMEOUT);
+    }
+
+    /** For the name's present registration. */
+    void commit(String name, long id) {
+        bus.call(new BusCall.Commit(STREAM, name, id, numberOf(name)), TIMEOUT);
+    }
+
+    String groupOf(String name) {
+        return settings.groupOf(name, numberOf(name));
+    }
+
+    long numberOf(String name) {
+        return log.registry.find(name).map(Registry.Name::number).orElse(0L);
+    }
+
+    List<BusCall.Cursor> cursors() {
+        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).consumers();
+    }
+
+    long cursorOf(String consumer) {
+        return cursors().stream()
+                .filter(cursor -> cursor.consumer().equals(consumer))
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+
+    /** One of a leader's rounds over the consumers, with nothing else that a leader does. */
+    void followConsumers(boolean sweep) {
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var tables = new ConsumerTables(brokers, probe)) {
+            await(
+                    () -> tables.consumers.follow(log.registry, sweep).size()
+                            == log.registry.names().size(),
+                    () -> "one round");
+        }
+    }
+
+    long offsetOfId(long id) {
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers)) {
+            return probe.offsetOf(settings.partition(STREAM), id);
+        }
+    }
+
+    /** Leaves a gap in the topic, as a repair by release 0.4.0 did. */
+    void skipInTopic(Block first) {
+        Stranger.skipTo(settings, STREAM, first);
     }
 
     void assertTopicIsHistoryThrough(long id) {

@@ -30,20 +30,18 @@ class KafkaSearchTest extends KafkaScenario {
         }
         List.of("expired", "eager").forEach(name -> bus.call(new BusCall.Register(STREAM, name), TIMEOUT));
         try (var brokers = new Brokers(settings);
-                var probe = new Probe(brokers);
-                var consumers = new Consumers(brokers, probe)) {
+                var probe = new Probe(brokers)) {
             long offset = probe.offsetOf(partition, 251);
             commitOffset("expired", offset);
-            consumers.preserve(STREAM);
+            followConsumers(true);
 
             Stranger.replay(kafka.bootstrap(), topic, 200);
             commitOffset("eager", probe.stableOffset(partition));
             expireOffsetOf("expired");
-            consumers.preserve(STREAM);
+            followConsumers(true);
 
             assertThat(offsetOf("expired")).isEqualTo(offset);
-            assertThat(consumers.cursors(STREAM))
-                    .containsExactly(new BusCall.Cursor("eager", 800), new BusCall.Cursor("expired", 250));
+            assertThat(cursors()).containsExactly(new BusCall.Cursor("eager", 800), new BusCall.Cursor("expired", 250));
         }
         Leader next = leader(2);
         publish(next, 1_000);
@@ -64,7 +62,7 @@ class KafkaSearchTest extends KafkaScenario {
         Stranger.write(kafka.bootstrap(), topic, new History(8, 90).block(85, 90));
         publish(first, 30);
         first.close();
-        bus.resumeAt(STREAM, HISTORY.block(50, 51), TIMEOUT);
+        skipInTopic(HISTORY.block(50, 51));
         publishAndStop(2, 60);
         Stranger.replay(kafka.bootstrap(), topic, 55);
 
@@ -120,12 +118,18 @@ class KafkaSearchTest extends KafkaScenario {
         readThrough(bus.read(STREAM, Chain.after(HISTORY.at(200))), 200, 300);
 
         // One that is written in a transaction has had a marker, as a publisher has.
-        try (var copier = new FirstRelease(settings, STREAM)) {
+        try (var copier = new FirstRelease(settings, STREAM, "copier-of-" + topic)) {
             copier.send(HISTORY.block(0, 10), headers).commitTransaction();
         }
-        expectFailure(
-                "K12",
-                () -> assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).tail())
-                        .isEqualTo(HISTORY.at(300)));
+        assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).tail()).isEqualTo(HISTORY.at(300));
+
+        // A publisher that has had to take another producer ID is known by its chain.
+        try (var later = new FirstRelease(settings, STREAM, topic + ".1")) {
+            later.send(HISTORY.block(300, 400), headers).commitTransaction();
+        }
+        Leader next = leader(2);
+        publish(next, 500);
+        assertThat(next.fencedAt).startsWith(400L);
+        readThrough(bus.read(STREAM, Chain.after(HISTORY.at(350))), 350, 500);
     }
 }

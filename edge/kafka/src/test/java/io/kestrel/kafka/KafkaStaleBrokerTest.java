@@ -1,5 +1,6 @@
 package io.kestrel.kafka;
 
+import static io.kestrel.testkit.KnownBug.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -174,12 +176,34 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         assertTopicIsHistoryThrough(400);
     }
 
+    /** A broker refuses a batch by its age on its own clock, so an hour's longer limit stands for a clock that is set back by an hour. */
+    @Test
+    void aDelayedBatchThatAClockWhichWentBackLetsInRaisesAnAlarm() throws IOException {
+        String limit = Long.toString(Appender.LIFETIME_MS + Duration.ofHours(1).toMillis());
+        set(topic, LIFETIME, limit);
+        haveStaleLead(topic);
+        Relay.Trap batch;
+        try (Leader frozen = leader(1)) {
+            publish(frozen, 200);
+            batch = CLIENTS.holdNextBatch();
+            frozen.produceThrough(300);
+            batch.awaitRequest();
+        }
+        haveStaleCutItsLogAndLeadAgain(0);
+
+        assertThat(batch.deliver()).isTrue();
+
+        Leader next = leader(2);
+        await(() -> next.alarms().toString().contains("lacks IDs 1 to 200"), next.alarms()::toString);
+        expectFailure("N7", () -> assertTopicIsHistoryThrough(0));
+    }
+
     @Test
     void aBrokerThatLeadsNothingAndCannotBeReachedIsNamedAndHoldsNoTrim() {
         publishAndStop(1, 100);
         bus.call(new BusCall.Register(STREAM, "risk"), TIMEOUT);
         bus.call(new BusCall.Commit(STREAM, "risk", 100), TIMEOUT);
-        Stream.of(topic, settings.names().topic(), settings.positions().topic()).forEach(this::haveStaleLead);
+        Stream.of(topic, settings.positions().topic()).forEach(this::haveStaleLead);
         Stream.of("__transaction_state", "__consumer_offsets").forEach(this::haveStaleLead);
 
         CLIENTS.deafPort = kafka.port(3);
@@ -196,12 +220,12 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         haveStaleLead(topic);
         try (var brokers = new Brokers(settings)) {
             await(() -> brokers.roster().isLive(nodeOf(STALE)), () -> "the brokers' list");
-            try (var log = new LeaderLog(brokers, new Topics(brokers).find(topic))) {
+            try (var held = new LeaderLog(brokers, new Topics(brokers).find(topic))) {
                 cutOff();
                 await(() -> !brokers.roster().isLive(nodeOf(STALE)), () -> "a list without it");
                 CLIENTS.holdNext(ApiKeys.LIST_OFFSETS);
 
-                assertThatThrownBy(log::end).hasMessage("Kafka has dropped broker " + STALE);
+                assertThatThrownBy(held::end).hasMessage("Kafka has dropped broker " + STALE);
             }
         } finally {
             CLIENTS.reset();
@@ -219,7 +243,7 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         var session = new Publication(new Epoch(settings.cluster(), 1, 2), answering(fenced), Runnable::run, 0);
         try (var brokers = new Brokers(settings)) {
             var writing = new FutureTask<>(() -> {
-                new TopicWriter(brokers, STREAM).publish(session);
+                new TopicWriter(brokers, STREAM, new Standby(brokers, STREAM)).publish(session);
                 return true;
             });
             Brokers.daemon("quiet", writing).start();

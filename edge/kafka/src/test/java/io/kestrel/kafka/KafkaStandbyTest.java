@@ -27,6 +27,8 @@ class KafkaStandbyTest extends KafkaScenario {
 
     @Test
     void aStartingNodeWaitsForItsRehearsalWhichWritesNothing() {
+        // Such a leader writes no row.
+        log.ownsNames = false;
         publishAndStop(1, 100);
         Relay.Trap rehearsal = NETWORK.holdNext(ApiKeys.DESCRIBE_TRANSACTIONS);
         var started = CompletableFuture.supplyAsync(
@@ -38,8 +40,8 @@ class KafkaStandbyTest extends KafkaScenario {
         rehearsal.deliver();
 
         started.join().close();
-        var end = admin.listOffsets(Map.of(settings.names(), OffsetSpec.latest()));
-        assertThat(Brokers.await(end.partitionResult(settings.names())).offset())
+        var end = admin.listOffsets(Map.of(settings.positions(), OffsetSpec.latest()));
+        assertThat(Brokers.await(end.partitionResult(settings.positions())).offset())
                 .isZero();
     }
 

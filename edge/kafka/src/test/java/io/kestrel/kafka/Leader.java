@@ -14,7 +14,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -39,11 +38,7 @@ final class Leader implements Receiver.Session, AutoCloseable {
     volatile long consumedId;
     volatile long trimmedId;
 
-    /** What its group's log holds. */
-    volatile Bookmarks bookmarks = new Bookmarks();
-
-    final AtomicReference<Registry> registry = new AtomicReference<>(Registry.unseen(""));
-
+    private final GroupLog log;
     private final Receiver receiver;
     private final History history;
     private final Epoch epoch;
@@ -51,6 +46,11 @@ final class Leader implements Receiver.Session, AutoCloseable {
     private long sentId = -1;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
+        this(settings, stream, history, generation, term, new GroupLog());
+    }
+
+    Leader(KafkaSettings settings, String stream, History history, long generation, long term, GroupLog log) {
+        this.log = log;
         this.endpoints = new KafkaEndpoints(new Brokers(settings), Duration.ZERO, loop, event -> {});
         this.receiver = endpoints.receiver(stream);
         this.history = history;
@@ -120,16 +120,28 @@ final class Leader implements Receiver.Session, AutoCloseable {
     }
 
     @Override
-    public void bookmark(long id, long offset, boolean afterGap, LongConsumer lacking) {
-        Bookmarks log = bookmarks;
+    public void reserve(String stream, long offsets, Runnable reserved) {
         synchronized (log) {
-            lacking.accept(log.place(new Bookmarks.Mark("", id, offset), afterGap));
+            log.bookmarks.reserve(stream, offsets);
+        }
+        reserved.run();
+    }
+
+    @Override
+    public void bookmark(Bookmarks.Mark mark, boolean afterGap, LongConsumer lacking) {
+        synchronized (log) {
+            lacking.accept(log.bookmarks.place(mark, afterGap));
         }
     }
 
     @Override
-    public void keep(Registry next, Consumer<Registry> kept) {
-        kept.accept(registry.updateAndGet(old -> next.version() > 0 ? next : old));
+    public boolean ownsNames() {
+        return log.ownsNames;
+    }
+
+    @Override
+    public void replace(long seenVersion, Registry next, Consumer<Registry> kept) {
+        kept.accept(log.replace(seenVersion, next));
     }
 
     @Override

@@ -34,7 +34,7 @@ public final class LocalKafka implements AutoCloseable {
     private final Map<String, String> environment = new HashMap<>();
     private @Nullable PortBlock reservation;
     private boolean ownController;
-    private String heapFlags = "-Xmx1g";
+    private String javaFlags = "-Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
 
     private LocalKafka(Path folder, int firstPort, int count) {
         this.folder = folder;
@@ -50,7 +50,7 @@ public final class LocalKafka implements AutoCloseable {
         var kafka =
                 new LocalKafka(Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         // Benchmarks run on these, and should not wait for the brokers' heaps to grow.
-        kafka.heapFlags = "-Xms1g -Xmx1g -XX:+AlwaysPreTouch";
+        kafka.javaFlags = "-Xms1g -Xmx1g -XX:+AlwaysPreTouch";
         kafka.startAll(false, String.join("\n", List.of(arguments).subList(3, arguments.length)));
         System.out.println("ready: " + kafka.bootstrap());
         Thread.currentThread().join();
@@ -149,7 +149,7 @@ public final class LocalKafka implements AutoCloseable {
                         folder.resolve(broker + ".log").toFile()));
         builder.environment().putAll(environment);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().put("JDK_JAVA_OPTIONS", heapFlags);
+        builder.environment().put("JDK_JAVA_OPTIONS", javaFlags);
         running.put(broker, builder.start());
         Files.writeString(folder.resolve(broker + ".pid"), pid(broker) + "\n");
     }

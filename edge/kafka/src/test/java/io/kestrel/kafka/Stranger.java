@@ -1,6 +1,7 @@
 package io.kestrel.kafka;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 
@@ -46,9 +48,29 @@ public final class Stranger {
     public static void fence(KafkaSettings settings, String stream) {
         try (var brokers = new Brokers(settings);
                 var fence = new Fence(brokers, new Topics(brokers).find(settings.name(stream)))) {
-            fence.mark(() -> false);
+            fence.mark(() -> false, offsets -> {});
         } catch (KafkaException overtaken) {
             // The leader has fenced again meanwhile, which takes as many offsets.
+        }
+    }
+
+    /** Writes a block that starts beyond the topic's tail, as a repair by release 0.4.0 did. */
+    public static void skipTo(KafkaSettings settings, String stream, Block block) {
+        try (var brokers = new Brokers(settings);
+                var fence = new Fence(brokers, new Topics(brokers).find(settings.name(stream)))) {
+            Fence.Producer producer = fence.mark(() -> false, offsets -> {});
+            List<Header> headers = List.of(BatchHeaders.of(new Epoch(settings.cluster(), 1, 1)), BatchHeaders.SKIP);
+            var appender = new Appender(
+                    settings,
+                    fence.log(),
+                    producer,
+                    headers,
+                    fence.seal(producer).offset(),
+                    (held, offset, bytes) -> {});
+            appender.add(block);
+            while (!appender.isIdle()) {
+                appender.poll();
+            }
         }
     }
 

@@ -1,13 +1,12 @@
 package io.kestrel.cli;
 
+import io.kestrel.kafka.KafkaBus;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.NameCopy;
 import io.kestrel.operations.Setup;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Streams;
-import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,6 +49,15 @@ final class ConsumerCommands {
                     .id();
         }
 
+        void printHold(Cluster cluster, BusCall.Cursors held) {
+            long number = held.registrationOf(name);
+            System.out.println(name + " holds " + stream + " after ID " + committedId(held));
+            if (number != 0 && !cluster.config().kafka().isEmpty()) {
+                System.err.println("This name has been used before, so a stock consumer needs group.id="
+                        + cluster.kafka().groupOf(name, number));
+            }
+        }
+
         void requireOperators() {
             if (BusCall.isReserved(name) || BusHolds.isHold(name)) {
                 throw new IllegalArgumentException(name + " is reserved for the cluster's own consumers");
@@ -71,11 +79,32 @@ final class ConsumerCommands {
             description = "Keep a stream's messages until this consumer has committed them.")
     static final class Register extends ConsumerCommand {
         @Override
-        void run(Cluster cluster) throws IOException {
+        void run(Cluster cluster) {
             requireOperators();
-            long startId = committedId(send(cluster, new BusCall.Register(stream, name)));
-            NameCopy.await(cluster, stream, name, System.err::println);
-            System.out.println(name + " holds " + stream + " after ID " + startId);
+            printHold(cluster, send(cluster, new BusCall.Register(stream, name)));
+        }
+    }
+
+    @Command(
+            name = "reset-consumer",
+            description = "With Kafka, take a consumer back to an earlier message, in a new group.")
+    static final class Reset extends ConsumerCommand {
+        @Option(
+                names = "--after",
+                paramLabel = "ID",
+                required = true,
+                description = "The last ID that it keeps as read.")
+        long afterId;
+
+        @Override
+        void run(Cluster cluster) {
+            requireOperators();
+            if (!(cluster.bus() instanceof KafkaBus kafka)) {
+                throw new IllegalArgumentException(
+                        "only a consumer on Kafka can be reset; on the built-in bus, retire it and register it again");
+            }
+            committedId(send(cluster, new BusCall.Describe(stream)));
+            printHold(cluster, kafka.reset(stream, name, afterId, TIMEOUT));
         }
     }
 

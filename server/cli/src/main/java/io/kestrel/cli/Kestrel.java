@@ -76,6 +76,7 @@ public final class Kestrel {
             KeyCommands.History.class,
             ConsumerCommands.Register.class,
             ConsumerCommands.Skip.class,
+            ConsumerCommands.Reset.class,
             ConsumerCommands.Retire.class,
             // Maintenance
             MaintenanceCommands.Handover.class,

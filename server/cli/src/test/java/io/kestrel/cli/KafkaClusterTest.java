@@ -107,26 +107,35 @@ class KafkaClusterTest {
     }
 
     @Test
-    void aNameThatIsConfirmedByTheMarginOpensWithNoLeaderAndNoOtherNewOneDoes(@TempDir Path folder) throws IOException {
-        try (var test = new TestCluster(folder.resolve("cluster"))) {
-            Cluster.create(test.dir(), layout(test.port()).replicas(1)).close();
-            Path file = Cluster.fileIn(test.dir());
-            test.ok("up");
-            test.ok("register-consumer --stream " + RESULTS + " first");
-            test.ok("down");
-            Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
-            try (Cluster cluster = test.open()) {
-                cluster.bus().call(new BusCall.Register(RESULTS, "risk"), TestCluster.PATIENCE);
-                assertThatThrownBy(() -> cluster.bus().register(RESULTS, "risk", Duration.ofSeconds(10)))
-                        .hasMessageContaining("no leader of " + RESULTS + " has copied the name risk");
+    void noNameIsRegisteredWithoutALeaderAndNoGroupIsUsedTwice(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster")).up("--replicas 1 --kafka " + kafka.bootstrap());
+                Cluster cluster = test.open();
+                var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS))) {
+            String risk = "-consumer --stream " + RESULTS + " risk";
+            test.ok("register" + risk);
+            test.ok(Tapes.load(folder, 200, 1));
+            try (var first = StreamConsumer.open(keyless, RESULTS, "risk")) {
+                first.commit(first.poll(TestCluster.PATIENCE).get(0).id());
 
-                test.ok("register-consumer --stream " + RESULTS + " risk");
+                assertThat(test.ok("reset" + risk + " --after 0"))
+                        .containsExactly("risk holds " + RESULTS + " after ID 0");
 
-                assertThat(cluster.bus()
-                                .register(RESULTS, "risk", TestCluster.PATIENCE)
-                                .consumers())
-                        .contains(new BusCall.Cursor("risk", 0));
+                assertThatThrownBy(() -> first.commit(1)).hasMessageContaining("since this consumer was opened");
             }
+            String afterReset = test.run("register" + risk).err();
+            test.ok("retire" + risk);
+            assertThat(List.of(afterReset, test.run("register" + risk).err()))
+                    .doesNotHaveDuplicates()
+                    .allMatch(told ->
+                            told.contains("group.id=kestrel." + cluster.config().id() + ".risk."));
+
+            test.ok("stop matching-1-a");
+            assertThatThrownBy(() -> cluster.bus().register(RESULTS, "late", Duration.ofSeconds(10)))
+                    .hasMessageContaining("the leader of matching-1");
+            assertThat(keyless.call(new BusCall.Describe(RESULTS), TestCluster.PATIENCE)
+                            .consumers())
+                    .map(BusCall.Cursor::consumer)
+                    .containsExactly("oms-1", "risk");
         }
     }
 
@@ -165,7 +174,7 @@ class KafkaClusterTest {
     }
 
     @Test
-    void aNewGroupAndASkippedConsumerGetPastARepairsGapInTheMiddleOfATopic(@TempDir Path folder) throws IOException {
+    void aNewGroupAndASkippedConsumerGetPastARepairsGap(@TempDir Path folder) throws IOException {
         try (var test = new TestCluster(folder.resolve("cluster"))) {
             Cluster.create(test.dir(), layout(test.port()).replicas(1).omsGroups(2))
                     .close();
@@ -210,7 +219,9 @@ class KafkaClusterTest {
                 cluster.bus().call(new BusCall.Commit(RESULTS, "late", 1), TestCluster.PATIENCE);
             }
 
-            assertThat(test.ok("repair-bus")).anyMatch(line -> line.startsWith("late has no commit of " + RESULTS));
+            assertThat(test.ok("repair-bus"))
+                    .anyMatch(line -> line.contains(RESULTS + ".from-11"))
+                    .anyMatch(line -> line.startsWith("late has no commit of " + RESULTS));
             assertThat(test.ok("skip-consumer --stream " + RESULTS + " late"))
                     .anyMatch(line -> line.contains("skips IDs 2 to 10"));
             test.ok("add-group oms");
@@ -268,13 +279,6 @@ class KafkaClusterTest {
             test.ok("stop matching-1-a");
             var registration =
                     CompletableFuture.supplyAsync(() -> test.run("register-consumer --stream " + RESULTS + " risk"));
-            assertThat(Await.until(
-                            TestCluster.PATIENCE,
-                            () -> cluster.bus()
-                                    .call(new BusCall.Describe(RESULTS), TestCluster.PATIENCE)
-                                    .consumers()
-                                    .contains(new BusCall.Cursor("risk", 0))))
-                    .isTrue();
             assertThatThrownBy(() -> registration.get(3, TimeUnit.SECONDS), "no leader has the name yet")
                     .isInstanceOf(TimeoutException.class);
             test.ok("start matching-1-a");
@@ -282,7 +286,7 @@ class KafkaClusterTest {
             Predicate<ClusterStatus> isHeld = status -> status.stream(RESULTS)
                     .filter(results -> results.consumers().contains(new BusCall.Cursor("risk", 0)))
                     .isPresent();
-            assertThat(cluster.status()).matches(isHeld, "the leader has the name");
+            test.awaitStatus("the leader to show the name", isHeld);
             // Another's fence takes two offsets, and so does the leader's next.
             for (int fences = 0; fences < 10; fences++) {
                 Stranger.fence(cluster.kafka(), RESULTS);

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
@@ -17,6 +19,7 @@ import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
+import io.kestrel.stream.Registry;
 import io.kestrel.stream.Rehearsal;
 import java.io.IOException;
 import java.util.List;
@@ -76,6 +79,9 @@ final class Upkeep {
             reply.accept(Rules.CODEC.encode(host.machine().rules()));
         } else if (request instanceof NodeMessage.GetMemory) {
             reply.accept(memory.answer());
+        } else if (request instanceof NodeMessage.ReplaceRegistry replace
+                && (session.scope() == Scope.ADMIN || session.scope() == Scope.NODE)) {
+            refusal = replaceRegistry(session, replace, reply);
         } else if (session.scope() != Scope.ADMIN) {
             refusal = "this needs an admin key";
         } else if (request instanceof NodeMessage.GetEntryTimes times) {
@@ -166,6 +172,27 @@ final class Upkeep {
         proposer.propose(
                 new LogCommand.Skip(session.link.identity(), skip.stream(), skip.to()),
                 session.whileLeading(skip.call(), applied -> reply.accept(NOTHING)));
+        return "";
+    }
+
+    private String replaceRegistry(Session session, NodeMessage.ReplaceRegistry request, Consumer<DirectBuffer> reply) {
+        if (!replica.isLeading()) {
+            return replica.name() + " is not the leader";
+        }
+        if (host.machine().rules().started() < Registry.OWNED_SINCE_RULES) {
+            return "consumers cannot be changed until every member of " + group + " has been upgraded";
+        }
+        if (!(LogCommand.CODEC.decode(request.command()) instanceof LogCommand.ReplaceRegistry replace)
+                || !visibleStreams().contains(replace.next().stream())
+                || !replace.next().names().stream().allMatch(name -> Streams.isValidName(name.consumer()))) {
+            return group + " keeps only well-named consumers of its own streams";
+        }
+        int bytes = request.command().capacity();
+        session.charge(bytes);
+        proposer.propose(replace, session.whileLeading(request.call(), applied -> {
+            session.onAnswered(bytes);
+            reply.accept(requireNonNull(applied.reply()));
+        }));
         return "";
     }
 

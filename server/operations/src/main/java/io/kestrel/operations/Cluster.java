@@ -139,7 +139,7 @@ public final class Cluster implements AutoCloseable {
         grown.replicatedGroups().forEach(group -> through.onFile(group, grown.members(group)));
         return config.kafka().isEmpty()
                 ? through.bus(stream -> grown.members(grown.busOf(stream)))
-                : new KafkaBus(kafka(), grown.publishedStreams());
+                : new KafkaBus(kafka(), grown.publishedStreams(), new SenderLogs(through, grown));
     }
 
     /** How to reach the Kafka that the file names. Its client settings may hold passwords, so they are secrets. */

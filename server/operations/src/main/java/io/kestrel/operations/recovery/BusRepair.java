@@ -8,22 +8,22 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Maintenance;
-import io.kestrel.operations.NameCopy;
 import io.kestrel.operations.NewBuses;
 import io.kestrel.operations.Setup;
-import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rules;
+import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Moves a bus that has fallen behind a sender's trim point up to that point. It moves no cursor: nothing
@@ -35,7 +35,6 @@ public final class BusRepair {
     private final Cluster cluster;
     private final Maintenance maintenance;
     private final Consumer<String> report;
-    private final List<BusCall.Register> registered = new ArrayList<>();
 
     public BusRepair(Cluster cluster, Consumer<String> report) {
         this.cluster = cluster;
@@ -48,12 +47,14 @@ public final class BusRepair {
         backup.requireOf(cluster.config());
         cluster.prepareBus();
         for (Manifest.Published stream : backup.manifest().streams()) {
-            // The setup registers the ledgers of today, which need not be those of the backup.
-            stream.consumers().stream()
-                    .filter(name -> !Ledgers.isCursor(name) && !BusHolds.isHold(name))
-                    .forEach(name -> registered.add(new BusCall.Register(stream.name(), name)));
+            outsideConsumersOf(stream)
+                    .forEach(name -> cluster.bus().call(new BusCall.Register(stream.name(), name), TIMEOUT));
         }
-        registered.forEach(name -> cluster.bus().call(name, TIMEOUT));
+    }
+
+    /** The setup registers the ledgers of today, which need not be those of the backup. */
+    static Stream<String> outsideConsumersOf(Manifest.Published stream) {
+        return stream.consumers().stream().filter(name -> !Ledgers.isCursor(name) && !BusHolds.isHold(name));
     }
 
     /** Repairs every stream that it can, and then fails if any is left. */
@@ -95,11 +96,13 @@ public final class BusRepair {
             throw new KestrelException("the bus is ahead: its sender lacks "
                     + Wiring.range(producedId, bus.tail().id()) + ", and needs a restore");
         }
-        // On Kafka the sender takes this jump itself, with its first message.
-        boolean founding = cluster.bus() instanceof KafkaBus && Generations.isFounding(own.trimmed());
+        // On Kafka the sender takes this jump itself, with its first message, unless it asks for a new topic.
+        boolean founding = cluster.bus() instanceof KafkaBus
+                && Generations.isFounding(own.trimmed())
+                && !stuck(stream).contains("run repair-bus");
         if (bus.tail().id() < own.trimmed().id() && !founding) {
             if (cluster.bus() instanceof KafkaBus kafka) {
-                skipOnKafka(kafka, sender, own);
+                moveOnKafka(kafka, sender, own);
             } else {
                 maintenance.askLeader(
                         cluster.config().busOf(stream),
@@ -113,13 +116,7 @@ public final class BusRepair {
         }
     }
 
-    private void vouchFor(String stream) throws IOException {
-        // A leader copies names only while it publishes.
-        for (BusCall.Register name : registered) {
-            if (name.stream().equals(stream)) {
-                NameCopy.await(cluster, stream, name.consumer(), report);
-            }
-        }
+    private void vouchFor(String stream) {
         if (cluster.bus() instanceof KafkaBus kafka) {
             kafka.audit(stream, TIMEOUT).fault().ifPresent(fault -> {
                 throw new KestrelException(fault + ". No record can be taken out of a topic: wait until it is"
@@ -141,15 +138,26 @@ public final class BusRepair {
     }
 
     /** A topic's tail is its last record, so it moves only with a message. */
-    private static void skipOnKafka(KafkaBus kafka, NodeClient sender, Positions.Output own) {
+    private void moveOnKafka(KafkaBus kafka, NodeClient sender, Positions.Output own) throws IOException {
+        String stream = own.stream();
         long trimmedId = own.trimmed().id();
         if (own.last().id() == trimmedId) {
             throw new KestrelException(
                     "Kafka can skip only to a message; run this again once there is one after ID " + trimmedId);
         }
-        List<Block> first = new ArrayList<>();
-        sender.read(own.stream(), trimmedId, trimmedId + 1, TIMEOUT, block -> first.add(block.copy()));
-        kafka.resumeAt(own.stream(), first.get(0), TIMEOUT);
+        if (Rules.CODEC
+                        .decode(sender.control(NodeMessage.GetRules::new, TIMEOUT))
+                        .started()
+                < Bookmarks.RESERVING_SINCE_RULES) {
+            throw new KestrelException("an earlier release would not find a new topic, so finish the upgrade first");
+        }
+        String old = kafka.topicOf(stream, TIMEOUT);
+        report.accept(stream + " goes on in the topic " + kafka.moveOn(stream, trimmedId, TIMEOUT)
+                + ". Move its stock consumers there, and then delete " + old);
+        // Whatever keeps the first message back is named next.
+        Await.until(
+                TIMEOUT,
+                () -> kafka.call(new BusCall.Describe(stream), TIMEOUT).tail().id() > trimmedId);
     }
 
     private String stuck(String stream) throws IOException {

@@ -25,6 +25,7 @@ import io.kestrel.replication.Envelope;
 import io.kestrel.replication.Settings;
 import io.kestrel.replication.Transplant;
 import io.kestrel.stream.Positions;
+import io.kestrel.stream.Registry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -205,8 +206,25 @@ public final class Restorer {
                         .toList(),
                 plan.generation(),
                 List.of(),
-                // With these a leader gives a new Kafka the consumers' names before it trims.
-                old.registries());
+                wiring.config().kafka().isEmpty() ? List.of() : registriesOf(wiring.outputsOf(group), old));
+    }
+
+    /** With these a leader gives a new Kafka the consumers' names before it trims. Before rules 4 only the manifest had them. */
+    private List<Registry> registriesOf(List<String> outputs, Positions old) {
+        List<Registry> registries = new ArrayList<>(old.registries());
+        for (Manifest.Published stream : backup.manifest().streams()) {
+            if (outputs.contains(stream.name())
+                    && registries.stream().noneMatch(kept -> kept.stream().equals(stream.name()))) {
+                long afterId = stream.after().id();
+                registries.add(Registry.unowned(
+                        stream.name(),
+                        1,
+                        BusRepair.outsideConsumersOf(stream)
+                                .map(name -> new Registry.Name(name, afterId, afterId, 1, 0))
+                                .toList()));
+            }
+        }
+        return registries;
     }
 
     /** No sender holds these any more, and other consumers may not have read them. */

@@ -1,0 +1,15 @@
+package io.kestrel.kafka;
+
+import io.kestrel.stream.Registry;
+
+/** The logs of the groups that send the streams. Each owns its streams' consumers. */
+@FunctionalInterface
+public interface SenderLog {
+    /** Commits a {@link io.kestrel.stream.LogCommand.ReplaceRegistry}, and returns the registry that the log then has. */
+    Registry replace(long seenVersion, Registry next);
+
+    /** It has every change that was committed before the call. */
+    default Registry read(String stream) {
+        return replace(0, Registry.unseen(stream));
+    }
+}

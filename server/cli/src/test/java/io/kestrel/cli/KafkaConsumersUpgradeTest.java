@@ -1,0 +1,96 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.kestrel.client.StreamConsumer;
+import io.kestrel.kafka.KafkaBus;
+import io.kestrel.kafka.LocalKafka;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BusCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The consumers that an earlier release has registered on Kafka. */
+class KafkaConsumersUpgradeTest {
+    private static final String RESULTS = "results-1";
+    private static final String REGISTER = "register-consumer --stream " + RESULTS + " ";
+
+    @Test
+    void aNameKeepsItsGroupAndPositionAndTheOldCommandsThenFail(@TempDir Path dir) throws IOException {
+        var old = new PreviousRelease("0.4.0");
+        try (var kafka = LocalKafka.on(Files.createDirectories(dir.resolve("kafka")), 1);
+                var test = new TestCluster(dir.resolve("cluster"))) {
+            startWithRisk(old, test, kafka);
+            old.ok(test, Tapes.load(dir, 200, 1));
+            try (Cluster cluster = test.open();
+                    var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS));
+                    var risk = StreamConsumer.open(keyless, RESULTS, "risk")) {
+                risk.commit(risk.poll(TestCluster.PATIENCE).get(0).id());
+                assertThat(catchThrowable(() -> cluster.bus().register(RESULTS, "new", Duration.ofSeconds(10))))
+                        .hasMessageContaining("matching-1-a has yet to be upgraded");
+
+                test.ok("stop matching-1-a");
+                test.ok("start matching-1-a");
+                test.ok(REGISTER + "new");
+
+                assertThat(old.run(test, "retire-consumer --stream " + RESULTS + " risk")
+                                .err())
+                        .contains("RecordTooLarge");
+                assertThat(old.run(test, REGISTER + "other").err()).contains("RecordTooLarge");
+                BusCall.Cursors held = keyless.register(RESULTS, "risk", TestCluster.PATIENCE);
+                assertThat(held.consumers()).contains(new BusCall.Cursor("risk", 1), new BusCall.Cursor("new", 0));
+                assertThat(held.holders()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aBackupFromBeforeRules4GivesThemToANewKafka(@TempDir Path dir) throws IOException {
+        var old = new PreviousRelease("0.3.0");
+        try (var kafka = LocalKafka.on(Files.createDirectories(dir.resolve("kafka")), 1);
+                var test = new TestCluster(dir.resolve("cluster"))) {
+            startWithRisk(old, test, kafka);
+            old.ok(test, "backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            old.ok(test, "down");
+            try (Cluster cluster = test.open()) {
+                KafkaBus bus = (KafkaBus) cluster.bus();
+                bus.deleteTopics(TestCluster.PATIENCE);
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> bus.existingStreams(TestCluster.PATIENCE).isEmpty()))
+                        .isTrue();
+            }
+            var disks = new Disks(test, dir);
+            disks.erase("oms-1-a");
+            disks.erase("matching-1-a");
+
+            test.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("backup"));
+            test.ok("up");
+
+            try (Cluster cluster = test.open()) {
+                assertThat(cluster.bus()
+                                .call(new BusCall.Describe(RESULTS), TestCluster.PATIENCE)
+                                .consumers())
+                        .contains(new BusCall.Cursor("risk", 0));
+            }
+        }
+    }
+
+    private static void startWithRisk(PreviousRelease old, TestCluster test, LocalKafka kafka) throws IOException {
+        kafka.startAll(false, "auto.create.topics.enable=false\n");
+        old.ok(
+                test,
+                "create --hosts 127.0.0.1 --instruments 4 --accounts 20 --gateways 1 --replicas 1 --port " + test.port()
+                        + " --kafka " + kafka.bootstrap());
+        old.ok(test, "format");
+        old.ok(test, "up");
+        old.ok(test, REGISTER + "risk");
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.operations;
+
+import io.kestrel.client.Connections;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.kafka.SenderLog;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Registry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** Reaches the leader of the group that sends a stream, by asking its members in turn. For one thread. */
+final class SenderLogs implements SenderLog {
+    private static final Duration CALL = Duration.ofSeconds(2);
+
+    private final Connections connections;
+    private final ClusterConfig config;
+    private final Map<String, Member> lastLeaders = new HashMap<>();
+
+    SenderLogs(Connections connections, ClusterConfig config) {
+        this.connections = connections;
+        this.config = config;
+    }
+
+    /** The group that sends a published stream. */
+    static String senderOf(String stream) {
+        return (Streams.kind(stream).equals("results") ? "matching-" : "oms-") + Streams.source(stream);
+    }
+
+    @Override
+    public Registry replace(long seenVersion, Registry next) {
+        String group = senderOf(next.stream());
+        DirectBuffer command = LogCommand.CODEC.encode(new LogCommand.ReplaceRegistry(seenVersion, next));
+        List<Member> members = new ArrayList<>(config.members(group));
+        members.sort(Comparator.comparing(member -> !member.equals(lastLeaders.get(group))));
+        List<String> refusals = new ArrayList<>();
+        for (Member member : members) {
+            try {
+                Registry kept = ask(member, command);
+                lastLeaders.put(group, member);
+                return kept;
+            } catch (KestrelException e) {
+                refusals.add(String.valueOf(e.getMessage()));
+            }
+        }
+        throw new KestrelException("the leader of " + group + ", which keeps the consumers of " + next.stream() + " ("
+                + String.join("; ", refusals) + ")");
+    }
+
+    private Registry ask(Member member, DirectBuffer command) {
+        NodeClient node = connections.node(member);
+        if (Rules.CODEC.decode(node.control(NodeMessage.GetRules::new, CALL)).known() < Registry.OWNED_SINCE_RULES) {
+            throw new KestrelException(member.name() + " has yet to be upgraded");
+        }
+        return Registry.CODEC.decode(node.control(call -> new NodeMessage.ReplaceRegistry(call, command), CALL));
+    }
+}
