@@ -2,6 +2,7 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.exchange.SlowLinksTest;
 import java.util.stream.IntStream;
 
 /** Mistakes in production source, each a text substitution. A space in the original stands for any white space. */
@@ -126,6 +127,21 @@ enum PlantedBug {
             "caller.scope() == Scope.NODE",
             "true",
             () -> new GivingWayTest().anOutsideCallerCausesNoElection()),
+    RESULTS_LOGGED_BEFORE_THEIR_RECEIPTS(
+            "stream/ReceiptGate",
+            "return neededSequence <= loggedSequence;",
+            "return true;",
+            () -> new SlowLinksTest().receiptsThatComeAfterTheirResults()),
+    GATEWAY_RETURNS_TO_A_DISTANT_FOLLOWER(
+            "gateway/session/ReportSource",
+            "&& view.roundTripNs <= nearNs",
+            "",
+            () -> new SlowLinksTest().aGatewayDoesNotReturnToDistantFollowers()),
+    GATEWAY_TAKES_DISTANCE_FOR_A_STALL(
+            "gateway/session/ReportSource",
+            "+ Math.min(chosen.roundTripNs, nearNs)",
+            "",
+            () -> new SlowLinksTest().aGatewayThatHearsTheLeaderFirstStopsMoving(170)),
     TRIM_FORGOTTEN_AT_A_RESTART(
             "stream/MessageBuffer",
             "files.write(trimNote);",

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The member of an order-management group from which one loop reads reports. They are committed output, the same on every
  * member, so it reads from a follower and spares the leader. All members are asked now and then where their stream ends,
  * and one that stays behind another is left, whether it is frozen, slow or cut off.
+ *
+ * <p>A move stops the reports for a round trip, so distance alone must not cause one after another. A member that is about
+ * as near as any may be behind by its round trip, and a follower that is further away is not chosen.
  */
 final class ReportSource implements GroupLink.Members {
     private static final long STALE_NS = 40_000_000;
@@ -28,6 +31,9 @@ final class ReportSource implements GroupLink.Members {
     private static final long LEAST_PROBE_GAP_NS = 10_000_000;
 
     private static final long MOST_PROBE_GAP_NS = 250_000_000;
+
+    /** A member that is silent need not be asked again. */
+    private static final int MOST_UNANSWERED = 2;
 
     /** What is known of one member. */
     private static final class View {
@@ -39,6 +45,12 @@ final class ReportSource implements GroupLink.Members {
         long endId;
         int unanswered;
         long shunnedUntilNs;
+
+        /** When the first and the second of the unanswered probes were sent. */
+        final long[] askedNs = new long[MOST_UNANSWERED];
+
+        /** Of the last probe that it answered, or zero. */
+        long roundTripNs;
 
         View(Link link, int rank, long nowNs) {
             this.link = link;
@@ -66,6 +78,9 @@ final class ReportSource implements GroupLink.Members {
     private long owedId;
 
     private long owedNs;
+
+    /** A member with a longer round trip is clearly further away than another. */
+    private long nearNs;
 
     ReportSource(Platform platform, List<Member> members, Key key, String stream) {
         this.platform = platform;
@@ -152,7 +167,7 @@ final class ReportSource implements GroupLink.Members {
 
     private void watch(long nowNs) {
         boolean late = chosen != null && chosen.endId < owedId;
-        if (chosen != null && late && nowNs - owedNs > STALE_NS) {
+        if (chosen != null && late && nowNs - owedNs > STALE_NS + Math.min(chosen.roundTripNs, nearNs)) {
             shun(chosen, nowNs);
             moveTo(best(nowNs));
         }
@@ -173,9 +188,8 @@ final class ReportSource implements GroupLink.Members {
         probedId = 0;
         for (View view : views.values()) {
             probedId = Math.max(probedId, view.endId);
-            // One that is silent need not be asked again.
-            if (view.unanswered < 2) {
-                view.unanswered++;
+            if (view.unanswered < MOST_UNANSWERED) {
+                view.askedNs[view.unanswered++] = nowNs;
                 group.send(view.link, new NodeMessage.GetEnd(stream));
             }
         }
@@ -184,6 +198,14 @@ final class ReportSource implements GroupLink.Members {
     private void onEnd(View from, long endId) {
         from.unanswered--;
         from.endId = endId;
+        from.roundTripNs = platform.nanoTime() - from.askedNs[0];
+        from.askedNs[0] = from.askedNs[1];
+        nearNs = from.roundTripNs + STALE_NS;
+        for (View view : views.values()) {
+            if (view.roundTripNs > 0) {
+                nearNs = Math.min(nearNs, view.roundTripNs + STALE_NS);
+            }
+        }
         if (chosen != null && chosen.endId >= owedId && endId > chosen.endId) {
             owedId = endId;
             owedNs = platform.nanoTime();
@@ -216,7 +238,8 @@ final class ReportSource implements GroupLink.Members {
     private boolean isFitFollower(View view, long nowNs) {
         return !group.isLeader(view.link)
                 && nowNs - view.shunnedUntilNs >= 0
-                && view.unanswered < 2
+                && view.unanswered < MOST_UNANSWERED
+                && view.roundTripNs <= nearNs
                 && view.endId >= floorId;
     }
 

@@ -30,6 +30,7 @@ public final class Settlement {
     private final ClusterConfig config;
     private final List<String> streams;
     private final Map<String, Position> committed = new HashMap<>();
+    private final Map<String, Position> lastRead = new HashMap<>();
     private final Host host;
 
     Settlement(World world, ClusterConfig config, List<String> streams) {
@@ -44,6 +45,10 @@ public final class Settlement {
 
     public long committedId(String stream) {
         return committed.getOrDefault(stream, Position.START).id();
+    }
+
+    long readId(String stream) {
+        return lastRead.getOrDefault(stream, Position.START).id();
     }
 
     private void start(Platform platform) {
@@ -89,6 +94,7 @@ public final class Settlement {
                 throw new Violation(Rule.ONE_CONTENT_AN_ID, stream + " went from " + read + " to " + block.after());
             }
             read = block.last();
+            lastRead.put(stream, read);
             subscription.credit(block.messages().capacity());
         }
 

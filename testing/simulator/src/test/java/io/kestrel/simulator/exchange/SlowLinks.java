@@ -1,0 +1,79 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.simulator.world.World.MILLIS;
+
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Gives links lasting delays, and adds them up along a trade's way. Hosts are picked by how their names begin. */
+record SlowLinks(Exchange exchange) {
+    private static final long LONGEST_NS = 300 * MILLIS;
+
+    /** A group must be able to hold an election within its timeout. */
+    private static final long LONGEST_IN_A_GROUP_NS = 20 * MILLIS;
+
+    void delay(String from, String to, LongSupplier delayNs) {
+        for (Host sender : hosts(from)) {
+            hosts(to).forEach(receiver -> exchange.world().network().delay(sender, receiver, delayNs.getAsLong()));
+        }
+    }
+
+    /** Slows some directions between groups, either alike for all their hosts or differently for each pair. */
+    void draw() {
+        World world = exchange.world();
+        List<String> parties = Stream.concat(
+                        exchange.groups().stream().map(Group::name), Stream.of("traders", "gateway", "ledger"))
+                .toList();
+        double share = world.random().nextDouble(0.1, 0.6);
+        for (String from : parties) {
+            for (String to : parties) {
+                if (world.chance(share)) {
+                    long mostNs = world.spread(5 * MILLIS, from.equals(to) ? LONGEST_IN_A_GROUP_NS : LONGEST_NS);
+                    boolean alike = world.chance(0.5);
+                    delay(from, to, () -> alike ? mostNs : world.random().nextLong(mostNs));
+                }
+            }
+        }
+    }
+
+    /** From an order to its fills' reports. */
+    long toTradersNs() {
+        return toSettlementNs() + along("oms", "oms", "gateway", "traders");
+    }
+
+    /** From an order to its trade in the ledger. */
+    long toLedgerNs() {
+        return toSettlementNs() + along("oms", "bus", "bus", "bus", "ledger");
+    }
+
+    /** A commit is two steps within a group. */
+    private long toSettlementNs() {
+        return along("traders", "gateway", "oms", "oms", "oms", "matching", "matching", "matching")
+                + Math.max(along("matching", "oms"), along("matching", "bus", "bus", "bus", "oms"))
+                + along("oms", "oms", "oms");
+    }
+
+    /** Each step counts with its slowest link, since a stream's messages wait for those before them. */
+    private long along(String... way) {
+        long sumNs = 0;
+        for (int step = 1; step < way.length; step++) {
+            long slowestNs = 0;
+            for (Host from : hosts(way[step - 1])) {
+                for (Host to : hosts(way[step])) {
+                    slowestNs = Math.max(slowestNs, exchange.world().network().lastingDelayNs(from, to));
+                }
+            }
+            sumNs += slowestNs;
+        }
+        return sumNs;
+    }
+
+    private List<Host> hosts(String prefix) {
+        return exchange.world().hosts().stream()
+                .filter(host -> host.name().startsWith(prefix))
+                .toList();
+    }
+}
