@@ -8,6 +8,7 @@
   <description>A replicated order-matching cluster whose output survives leader crashes</description>
 
   <modules>
+    <module>core/codegen</module>
     <module>core/platform</module>
     <module>core/protocol</module>
     <module>core/config</module>
@@ -72,6 +73,10 @@
           <configuration>
             <!-- Each concatenation would otherwise generate classes on first use, which is often during a failover. -->
             <compilerArgs><arg>-XDstringConcat=inline</arg></compilerArgs>
+            <!-- A module that does not depend on core/protocol may be built before this, and must leave it out. -->
+            <annotationProcessorPaths>
+              <path><groupId>io.kestrel</groupId><artifactId>kestrel-codegen</artifactId><version>${project.version}</version></path>
+            </annotationProcessorPaths>
           </configuration>
         </plugin>
         <plugin><artifactId>maven-jar-plugin</artifactId><version>3.4.2</version></plugin>
@@ -119,7 +124,7 @@
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:ExternalInitAnnotations=picocli.CommandLine.Command -XepOpt:NullAway:ExcludedFieldAnnotations=org.junit.jupiter.api.io.TempDir,picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</arg>
               </compilerArgs>
-              <annotationProcessorPaths>
+              <annotationProcessorPaths combine.children="append">
                 <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.42.0</version></path>
                 <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
               </annotationProcessorPaths>

@@ -18,4 +18,12 @@
     <!-- Only Libc needs it, which no client uses. -->
     <dependency><groupId>net.java.dev.jna</groupId><artifactId>jna</artifactId><version>5.17.0</version><optional>true</optional></dependency>
   </dependencies>
+  <build>
+    <pluginManagement>
+      <plugins>
+        <!-- This module does not wait for core/codegen. -->
+        <plugin><artifactId>maven-compiler-plugin</artifactId><configuration><annotationProcessorPaths combine.self="override"/></configuration></plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
 </project>

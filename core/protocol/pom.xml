@@ -6,5 +6,7 @@
   <description>Messages, their codecs and the client side of a link to a group</description>
   <dependencies>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-platform</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-codegen</artifactId><version>${project.version}</version><scope>provided</scope></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -9,4 +9,12 @@
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>compile</scope></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>
+  <build>
+    <pluginManagement>
+      <plugins>
+        <!-- This module does not wait for core/codegen. -->
+        <plugin><artifactId>maven-compiler-plugin</artifactId><configuration><annotationProcessorPaths combine.self="override"/></configuration></plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
 </project>

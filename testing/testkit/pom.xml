@@ -8,4 +8,12 @@
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>compile</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>compile</scope></dependency>
   </dependencies>
+  <build>
+    <pluginManagement>
+      <plugins>
+        <!-- This module does not wait for core/codegen. -->
+        <plugin><artifactId>maven-compiler-plugin</artifactId><configuration><annotationProcessorPaths combine.self="override"/></configuration></plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
 </project>

@@ -12,6 +12,7 @@ public final class Addressees {
     // Bits of a result's first byte.
     private static final int NAMED = 1 << 3;
     private static final int TWO = 1 << 4;
+    static final int HEAD_BITS = NAMED | TWO;
 
     /** The group of the request that caused the result, or 0 while the matching group has heard only from group 1. */
     public int group;

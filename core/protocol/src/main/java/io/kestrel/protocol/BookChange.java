@@ -1,7 +1,15 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
+import static io.kestrel.codegen.Wire.Size.SMALL;
+import static io.kestrel.codegen.Wire.Size.WIDE;
+
+import io.kestrel.codegen.Head;
+import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Wire;
+
 /** One message of a book stream. It names no account or order. Mutable so that one instance can serve a whole block. */
-@SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
+@Message
 public final class BookChange {
     /** What happened to the level. */
     public enum Kind {
@@ -12,19 +20,29 @@ public final class BookChange {
         LAPSED
     }
 
-    private static final Kind[] KINDS = Kind.values();
-
+    @Head(bit = 0, width = 2)
     public Kind kind = Kind.ADDED;
+
+    @Wire(at = 1)
     public int instrument;
     /** The level's side, so in a trade the maker's. */
+    @Head(bit = 2)
     public boolean buy;
 
+    @Wire(at = 2)
     public long price;
+
+    @Wire(at = 3)
     public long lots;
 
     // Trades only, and zero in those from 0.1.0: the log's time, and two parts of the trade's ID.
+    @Wire(at = 4, in = "TRADED", presence = ENDS_IF_ZERO, size = WIDE)
     public long timeMs;
+
+    @Wire(at = 5, in = "TRADED", size = SMALL)
     public int generation;
+
+    @Wire(at = 6, in = "TRADED", size = WIDE)
     public long resultId;
 
     /** For a trade in this matching group's stream. */
@@ -38,22 +56,12 @@ public final class BookChange {
     }
 
     public void write(Writer out) {
-        out.u8(kind.ordinal() | (buy ? 4 : 0)).varint(instrument).varint(price).varint(lots);
-        if (kind == Kind.TRADED && timeMs != 0) {
-            out.varint(timeMs).varint(generation).varint(resultId);
-        }
+        BookChangeWire.write(this, out);
     }
 
+    /** The reader must hold exactly one message. Fields that a later release has added are passed over. */
     public BookChange read(Reader in) {
-        int head = in.u8();
-        kind = KINDS[head & 3];
-        buy = (head & 4) != 0;
-        instrument = in.count();
-        price = in.varint();
-        lots = in.varint();
-        timeMs = kind == Kind.TRADED ? in.addedVarint() : 0;
-        generation = timeMs == 0 ? 0 : in.count();
-        resultId = timeMs == 0 ? 0 : in.varint();
+        BookChangeWire.read(this, in);
         return this;
     }
 }

@@ -5,7 +5,7 @@ package io.kestrel.protocol;
  * a fence, and is read with no jump that depends on the length of a number, or on whether it is a new order or a cancel.
  */
 @SuppressWarnings("EnumOrdinal") // As on the wire.
-public class FlatRequest {
+public class FlatRequest extends RequestContent {
     /** A message that is cut short is read this far before that is noticed. */
     public static final int PADDING_BYTES = 64;
 
@@ -15,19 +15,6 @@ public class FlatRequest {
     public static final int REPLACE = Action.REPLACE.ordinal();
     public static final int CANCEL_ALL = Action.CANCEL_ALL.ordinal();
     public static final int AMEND = Action.AMEND.ordinal();
-
-    /** The first byte on the wire. Like every field, it has zeros for what the action does not use. */
-    public int head;
-
-    public int account;
-    public int instrument;
-    public long number;
-    public long price;
-    public long quantity;
-    public long target;
-
-    /** Meaningful only in an amend. */
-    public long totalBefore;
 
     public final int action() {
         return head & 7;
@@ -61,9 +48,10 @@ public class FlatRequest {
 
     /**
      * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, is a mass cancel or an amend, or has a
-     * number of over four bytes. Then {@link Request#read} must judge it.
+     * number of over four bytes. Then {@link Request#read} must judge it. It leaves {@link #totalBefore} as it was.
      */
     public final boolean read(byte[] from, int start, int end) {
+        clearAdded();
         int action = from[start] & 7;
         int at = start + 1;
 
@@ -115,16 +103,5 @@ public class FlatRequest {
         return action <= REPLACE
                 && Math.max(secondBytes, Varints.bytes(last)) <= Integer.BYTES
                 && at + secondBytes + Varints.bytes(last) == end;
-    }
-
-    public final void set(Request request) {
-        head = request.head();
-        account = request.account;
-        instrument = request.instrument;
-        number = request.number;
-        price = request.price;
-        quantity = request.quantity;
-        target = request.target;
-        totalBefore = request.totalBefore;
     }
 }

@@ -79,6 +79,7 @@ public final class FlatResult {
         return spare >= 0 && at == end;
     }
 
+    @EveryField(of = Result.class, except = "to")
     public void set(Result result) {
         kind = result.kind.ordinal();
         sequence = result.sequence;

@@ -1,5 +1,13 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ADDED;
+import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
+import static io.kestrel.codegen.Wire.Size.SMALL;
+import static io.kestrel.codegen.Wire.Size.WIDE;
+
+import io.kestrel.codegen.Head;
+import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Wire;
 import java.util.Locale;
 
 /**
@@ -7,6 +15,7 @@ import java.util.Locale;
  * that one instance can serve a whole block.
  */
 @SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
+@Message(headAt = 2)
 public final class Report {
     /** A resend of one of an account's latest this many requests gets its original answer. */
     public static final int RESEND_WINDOW = 64;
@@ -44,66 +53,134 @@ public final class Report {
         }
     }
 
-    private static final Kind[] KINDS = Kind.values();
-    private static final Outcome[] OUTCOMES = Outcome.values();
-    private static final int MAX_BYTES = 20 * Varints.MAX_BYTES;
-    private static final int ACCEPTED = Kind.ACCEPTED.ordinal();
-    private static final int KIND_MASK = 15;
-    private static final int BUY = 16;
-    private static final int MAKER = 32;
-    private static final int TRADED = 64;
-
+    @Wire(at = 1)
     public int account;
+
+    @Head(bit = 0, width = 4)
     public Kind kind = Kind.ACCEPTED;
     /** Consecutive from 1 for each account. Zero in the kinds that are not numbered. */
+    @Wire(
+            at = 5,
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED"})
     public long number;
     /** The request that is answered or missed, or that entered the order. */
+    @Wire(
+            at = 6,
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED", "RESENT", "MISNUMBERED"})
     public long request;
     /** {@link Outcome#ACCEPTED} in the kinds that have none. */
+    @Wire(
+            at = 7,
+            in = {"REFUSED", "RESENT", "MISNUMBERED", "LOGIN_REFUSED", "SESSION_ENDED"})
     public Outcome outcome = Outcome.ACCEPTED;
 
+    @Wire(
+            at = 8,
+            in = {"ACCEPTED", "RESENT"},
+            size = SMALL)
+    @Wire(at = 22, in = "FILL", size = SMALL)
     public int group;
     /** An answered request's place in its group's input. A cancel or reduce has its cause's, if it has lost the cause. */
+    @Wire(
+            at = 9,
+            in = {"ACCEPTED", "RESENT"},
+            size = WIDE)
+    @Wire(
+            at = 24,
+            in = {"CANCELLED", "REDUCED"},
+            presence = ADDED,
+            size = WIDE)
     public long sequence;
 
+    @Wire(
+            at = 12,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED", "MISSED"})
     public int instrument;
+
+    @Head(
+            bit = 4,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"})
     public boolean buy;
+
+    @Wire(
+            at = 13,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"})
     public long orderPrice;
     /** The order's lots that are open after this report. */
+    @Wire(
+            at = 15,
+            in = {"FILL", "REDUCED", "AMENDED"})
     public long open;
     /** The order's lots that have traded, this report included. */
+    @Wire(
+            at = 16,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"},
+            ifBit = 6)
     public long filled;
     /**
      * Ticks times lots by which those fills beat {@link #orderPrice}. A buy's average price is
      * {@code orderPrice - improvement / filled}; a sell's has a plus. It is negative if the order has since been amended
      * to a price that they do not meet. Once it has overflowed it stays {@link Long#MAX_VALUE}.
      */
+    @Wire(
+            at = 17,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"},
+            ifBit = 6)
     public long improvement;
 
     /** The price of a fill. */
+    @Wire(at = 18, in = "FILL", unless = "maker", converted = true)
     public long price;
     /** The lots filled, cancelled or taken off. */
+    @Wire(
+            at = 14,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"})
     public long quantity;
     /** Whether the filled order was resting. */
+    @Head(bit = 5, in = "FILL")
     public boolean maker;
     /** The request that cancelled or reduced the order, which may be its own. Zero if unknown, or a disconnect. */
+    @Wire(
+            at = 19,
+            in = {"CANCELLED", "REDUCED", "AMENDED"},
+            converted = true)
     public long cause;
 
     /** Unnumbered answers are for the session that asked; every unnumbered kind has a session or a token. */
+    @Wire(
+            at = 4,
+            in = {"RESENT", "MISNUMBERED", "LOGGED_IN"})
     public long session;
 
+    @Wire(
+            at = 3,
+            in = {"LOGGED_IN", "LOGIN_REFUSED", "SESSION_ENDED"})
     public long token;
+
+    @Wire(
+            at = 10,
+            in = {"MISNUMBERED", "LOGGED_IN"})
     public long lastRequest;
+
+    @Wire(at = 11, in = "LOGGED_IN")
     public long lastReport;
 
     /**
      * Numbered kinds only: the Unix time of the log entry that decided it. It is zero in reports from 0.1.0, and a report
      * with zero is written as 0.1.0 wrote it.
      */
+    @Wire(
+            at = 20,
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED"},
+            presence = ENDS_IF_ZERO,
+            size = WIDE)
     public long timeMs;
 
     // With the group, the ID of a fill that has a time.
+    @Wire(at = 21, in = "FILL", size = SMALL)
     public int generation;
+
+    @Wire(at = 23, in = "FILL", size = WIDE)
     public long resultId;
 
     public TradeId tradeId() {
@@ -112,167 +189,31 @@ public final class Report {
 
     /** Writes the fields of its kind, and ignores the others. */
     public void write(Writer out) {
-        if (kind == Kind.ACCEPTED) {
-            writeAccepted(out);
-        } else if (kind == Kind.FILL || kind == Kind.CANCELLED || kind == Kind.REDUCED || kind == Kind.AMENDED) {
-            writeExecution(out);
-        } else if (kind.isNumbered()) {
-            out.extendTo(writeStart(out.room(MAX_BYTES), out.length(), kind.ordinal()));
-            writeRareKind(out);
-            out.extendTo(writeTime(out.room(Varints.MAX_BYTES), out.length()));
-        } else {
-            writeRareKind(out.varint(account).u8(kind.ordinal()));
-        }
-    }
-
-    private void writeAccepted(Writer out) {
-        byte[] bytes = out.room(MAX_BYTES);
-        int at = Varints.putSmall(bytes, writeStart(bytes, out.length(), ACCEPTED), group);
-        out.extendTo(writeTime(bytes, Varints.putWide(bytes, at, sequence)));
-    }
-
-    private void writeExecution(Writer out) {
-        boolean isFill = kind == Kind.FILL;
-        int flags = (buy ? 1 : 0) * BUY | (filled != 0 ? TRADED : 0) | (isFill && maker ? MAKER : 0);
-        byte[] bytes = out.room(MAX_BYTES);
-        int at = writeOrder(bytes, writeStart(bytes, out.length(), kind.ordinal() | flags));
-        out.extendTo(isFill ? writeFill(bytes, at) : writeCause(bytes, at));
-    }
-
-    /** Of a numbered report. These methods return where they end. */
-    private int writeStart(byte[] bytes, int start, int head) {
-        int at = Varints.put(bytes, start, (long) account);
-        bytes[at] = (byte) head;
-        return Varints.put(bytes, Varints.put(bytes, at + 1, number), request);
-    }
-
-    private int writeOrder(byte[] bytes, int start) {
-        int at = Varints.put(bytes, start, (long) instrument);
-        at = Varints.put(bytes, at, orderPrice);
-        at = Varints.put(bytes, at, quantity);
-        if (kind != Kind.CANCELLED) {
-            at = Varints.put(bytes, at, open);
-        }
-        return filled == 0 ? at : Varints.put(bytes, Varints.put(bytes, at, filled), improvement);
-    }
-
-    private int writeFill(byte[] bytes, int start) {
-        int at = maker ? start : Varints.put(bytes, start, buy ? orderPrice - price : price - orderPrice);
-        if (timeMs == 0) {
-            return at;
-        }
-        at = Varints.putSmall(bytes, writeTime(bytes, at), generation);
-        return Varints.putWide(bytes, Varints.putSmall(bytes, at, group), resultId);
-    }
-
-    private int writeCause(byte[] bytes, int at) {
-        // A cause follows its order, mostly closely.
-        int end = writeTime(bytes, Varints.put(bytes, at, cause == 0 ? 0 : cause - request + 1));
-        return timeMs == 0 || sequence == 0 ? end : Varints.putWide(bytes, end, sequence);
-    }
-
-    private int writeTime(byte[] bytes, int at) {
-        return timeMs == 0 ? at : Varints.putWide(bytes, at, timeMs);
-    }
-
-    private void writeRareKind(Writer out) {
-        switch (kind) {
-            case REFUSED -> out.u8(outcome.ordinal());
-            case MISSED -> out.varint(instrument);
-            case RESENT ->
-                out.varint(session)
-                        .varint(request)
-                        .u8(outcome.ordinal())
-                        .varint(group)
-                        .varint(sequence);
-            case MISNUMBERED ->
-                out.varint(session).varint(request).u8(outcome.ordinal()).varint(lastRequest);
-            case LOGGED_IN ->
-                out.varint(token).varint(session).varint(lastRequest).varint(lastReport);
-            default -> out.varint(token).u8(outcome.ordinal());
-        }
+        ReportWire.write(this, out);
     }
 
     /** Fields that the kind does not use become zero. */
     public Report read(Reader in) {
-        account = in.count();
-        int head = in.u8();
-        kind = Reader.choice(KINDS, head & KIND_MASK);
-        buy = (head & BUY) != 0;
-        maker = (head & MAKER) != 0;
-
-        outcome = Outcome.ACCEPTED;
-        group = instrument = 0;
-        sequence = orderPrice = open = filled = improvement = price = quantity = cause = 0;
-        session = token = lastRequest = lastReport = 0;
-        number = kind.isNumbered() ? in.varint() : 0;
-        request = kind.isNumbered() ? in.varint() : 0;
-        switch (kind) {
-            case ACCEPTED -> {
-                group = in.count();
-                sequence = in.varint();
-            }
-            case FILL, CANCELLED, REDUCED, AMENDED -> readExecution(in, (head & TRADED) != 0);
-            default -> readRareKind(in);
-        }
-        timeMs = kind.isNumbered() ? in.addedVarint() : 0;
-        generation = 0;
-        resultId = 0;
-        if (timeMs != 0 && kind == Kind.FILL) {
-            generation = in.count();
-            group = in.count();
-            resultId = in.varint();
-        } else if (kind == Kind.CANCELLED || kind == Kind.REDUCED) {
-            sequence = in.addedVarint();
-        }
-
+        ReportWire.read(this, in);
         return this;
     }
 
-    private void readExecution(Reader in, boolean traded) {
-        instrument = in.count();
-        orderPrice = in.varint();
-        quantity = in.varint();
-        open = kind == Kind.CANCELLED ? 0 : in.varint();
-        if (traded) {
-            filled = in.varint();
-            improvement = in.varint();
-        }
-        if (kind == Kind.FILL) {
-            long better = maker ? 0 : in.varint();
-            price = buy ? orderPrice - better : orderPrice + better;
-        } else {
-            long distance = in.varint();
-            cause = distance == 0 ? 0 : request + distance - 1;
-        }
+    /** A taker's price is sent as the ticks by which it beat the order's. A maker's is the order's. */
+    long priceToWire() {
+        return buy ? orderPrice - price : price - orderPrice;
     }
 
-    private void readRareKind(Reader in) {
-        switch (kind) {
-            case REFUSED -> outcome = in.choice(OUTCOMES);
-            case MISSED -> instrument = in.count();
-            case RESENT, MISNUMBERED -> {
-                session = in.varint();
-                request = in.varint();
-                outcome = in.choice(OUTCOMES);
-                if (kind == Kind.RESENT) {
-                    group = in.count();
-                    sequence = in.varint();
-                } else {
-                    lastRequest = in.varint();
-                }
-            }
-            case LOGGED_IN -> {
-                token = in.varint();
-                session = in.varint();
-                lastRequest = in.varint();
-                lastReport = in.varint();
-            }
-            default -> {
-                token = in.varint();
-                outcome = in.choice(OUTCOMES);
-            }
-        }
+    void priceFromWire(long better) {
+        price = buy ? orderPrice - better : orderPrice + better;
+    }
+
+    /** A cause follows its order, mostly closely. */
+    long causeToWire() {
+        return cause == 0 ? 0 : cause - request + 1;
+    }
+
+    void causeFromWire(long distance) {
+        cause = distance == 0 ? 0 : request + distance - 1;
     }
 
     /** The kind and its fields, for logs and for tailing a stream. */

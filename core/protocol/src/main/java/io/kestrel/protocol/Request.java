@@ -1,20 +1,52 @@
 package io.kestrel.protocol;
 
-/** A trader's request, the same from client to book. Mutable so that one instance can serve a whole batch. */
-@SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
-public final class Request {
-    private static final Action[] ACTIONS = Action.values();
-    private static final TimeInForce[] TIFS = TimeInForce.values();
-    private static final int HAS_TOTAL_BEFORE = 1 << 6;
+import io.kestrel.codegen.Head;
+import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Wire;
 
+/** A trader's request, the same from client to book. Mutable so that one instance can serve a whole batch. */
+@Message(
+        framed = false,
+        reservedBits = 1 << 7,
+        hashedWords = 4,
+        notContent = {"account", "number", "totalBefore"})
+public final class Request {
+    @Wire(at = 1)
     public int account;
+
+    @Wire(at = 2)
     public long number;
+
+    @Head(bit = 0, width = 3)
     public Action action = Action.NEW;
+
+    @Wire(at = 3)
     public int instrument;
+
+    @Head(
+            bit = 5,
+            in = {"NEW", "REPLACE"})
     public boolean buy;
+
+    @Head(
+            bit = 3,
+            width = 2,
+            in = {"NEW", "REPLACE", "AMEND"})
     public TimeInForce tif = TimeInForce.GTC;
+
+    @Wire(
+            at = 4,
+            in = {"NEW", "REPLACE", "AMEND"})
     public long price;
+
+    @Wire(
+            at = 5,
+            in = {"NEW", "REDUCE", "REPLACE", "AMEND"})
     public long quantity;
+
+    @Wire(
+            at = 6,
+            in = {"CANCEL", "REDUCE", "REPLACE", "AMEND"})
     public long target;
 
     /**
@@ -22,6 +54,7 @@ public final class Request {
      * if it is known not to be open. An order that is still open has had all of those in full, so the total less the open
      * lots is what has filled.
      */
+    @Wire(at = 7, in = "AMEND", ifBit = 6)
     public long totalBefore;
 
     /** Whether this request enters an order, and so has a side, time in force, price and quantity. */
@@ -38,50 +71,13 @@ public final class Request {
         return action != Action.NEW && action != Action.CANCEL_ALL;
     }
 
-    int head() {
-        return action.ordinal() | (hasPrice() ? tif.ordinal() << 3 : 0) | (entersOrder() && buy ? 1 << 5 : 0);
-    }
-
     public void write(Writer out) {
-        boolean priced = hasPrice();
-        boolean forwarded = action == Action.AMEND && totalBefore != 0;
-        out.u8(head() | (forwarded ? HAS_TOTAL_BEFORE : 0));
-        out.varint(account).varint(number).varint(instrument);
-        if (priced) {
-            out.varint(price);
-        }
-        if (priced || action == Action.REDUCE) {
-            out.varint(quantity);
-        }
-        if (hasTarget()) {
-            out.varint(target);
-        }
-        if (forwarded) {
-            out.varint(totalBefore);
-        }
+        RequestWire.write(this, out);
     }
 
     /** Fields that the action does not use become zero. Values are not judged here: a price may be negative. */
     public Request read(Reader in) {
-        int head = in.u8();
-        // Storing a reference into an old object costs the collector a fence.
-        Action newAction = Reader.choice(ACTIONS, head & 7);
-        if (action != newAction) {
-            action = newAction;
-        }
-        boolean priced = hasPrice();
-        TimeInForce newTif = TIFS[priced ? head >> 3 & 3 : 0];
-        if (tif != newTif) {
-            tif = newTif;
-        }
-        buy = entersOrder() && (head & 1 << 5) != 0;
-        account = in.count();
-        number = in.varint();
-        instrument = in.count();
-        price = priced ? in.varint() : 0;
-        quantity = priced || action == Action.REDUCE ? in.varint() : 0;
-        target = hasTarget() ? in.varint() : 0;
-        totalBefore = action == Action.AMEND && (head & HAS_TOTAL_BEFORE) != 0 ? in.varint() : 0;
+        RequestWire.read(this, in);
         return this;
     }
 }

@@ -1,7 +1,14 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
+import static io.kestrel.codegen.Wire.Size.WIDE;
+
+import io.kestrel.codegen.Head;
+import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Wire;
+
 /** One message of a results stream. Mutable so that one instance can serve a whole block. */
-@SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
+@Message(reservedBits = Addressees.HEAD_BITS)
 public final class Result {
     /** What happened. */
     public enum Kind {
@@ -10,39 +17,61 @@ public final class Result {
         REDUCED,
         MISSED,
         /** Has the new {@link #price} and {@link #open}. It is written as a reduction with those added. */
+        @Head.SentAs("REDUCED")
         AMENDED
     }
 
-    private static final Kind[] KINDS = Kind.values();
-
+    @Head.Extension
     public final Addressees to = new Addressees();
 
+    @Head(bit = 0, width = 2)
     public Kind kind = Kind.FILL;
 
     /** The causing request's position in its matching group's input. */
+    @Wire(at = 1, size = WIDE)
     public long sequence;
 
+    @Wire(at = 2)
     public int instrument;
 
     /** With {@link #request}: the taker of a fill, the order cancelled or reduced, or the request that missed. */
+    @Wire(at = 3)
     public int account;
 
+    @Wire(at = 4)
     public long request;
 
     /** Fills only: the taker's side. */
+    @Head(bit = 2, in = "FILL")
     public boolean takerBuys;
 
+    @Wire(at = 5, in = "FILL")
     public int makerAccount;
+
+    @Wire(at = 6, in = "FILL")
     public long makerRequest;
+
+    @Wire(at = 7, in = "FILL")
+    @Wire(at = 11, in = "AMENDED")
     public long price;
 
     /** The lots filled, cancelled or taken off. An amend that adds lots takes off none. */
+    @Wire(
+            at = 8,
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED"})
     public long quantity;
 
     /** Amends only: the lots that are open afterwards, before any fills that the amend causes. */
+    @Wire(at = 12, in = "AMENDED")
     public long open;
 
     /** The Unix time of the log entry that caused it. Zero in results from 0.1.0. */
+    @Wire(
+            at = 9,
+            in = {"FILL", "CANCELLED", "REDUCED", "MISSED"},
+            presence = ENDS_IF_ZERO,
+            size = WIDE)
+    @Wire(at = 10, in = "AMENDED", size = WIDE)
     public long timeMs;
 
     /** The last sequence that one of its addressees had been given when it arose. */
@@ -51,54 +80,12 @@ public final class Result {
     }
 
     public void write(Writer out) {
-        Kind written = kind == Kind.AMENDED ? Kind.REDUCED : kind;
-        to.write(written.ordinal() | (kind == Kind.FILL && takerBuys ? 4 : 0), out);
-        byte[] bytes = out.room(9 * Varints.MAX_BYTES);
-        int at = Varints.putWide(bytes, out.length(), sequence);
-        at = Varints.put(bytes, at, (long) instrument);
-        at = Varints.put(bytes, at, (long) account);
-        at = Varints.put(bytes, at, request);
-        if (kind == Kind.FILL) {
-            at = Varints.put(bytes, at, (long) makerAccount);
-            at = Varints.put(bytes, at, makerRequest);
-            at = Varints.put(bytes, at, price);
-        }
-        if (kind != Kind.MISSED) {
-            at = Varints.put(bytes, at, quantity);
-        }
-        if (timeMs != 0 || kind == Kind.AMENDED) {
-            at = Varints.putWide(bytes, at, timeMs);
-        }
-        if (kind == Kind.AMENDED) {
-            at = Varints.put(bytes, Varints.put(bytes, at, price), open);
-        }
-        out.extendTo(at);
+        ResultWire.write(this, out);
     }
 
     /** The reader must hold exactly one message. Fields that a later release has added are passed over. */
     public Result read(Reader in) {
-        int head = to.read(in);
-        // Storing a reference into an old object costs the collector a fence.
-        if (kind != KINDS[head & 3]) {
-            kind = KINDS[head & 3];
-        }
-        takerBuys = (head & 4) != 0;
-        sequence = in.varint();
-        instrument = in.count();
-        account = in.count();
-        request = in.varint();
-        boolean fill = kind == Kind.FILL;
-        makerAccount = fill ? in.count() : 0;
-        makerRequest = fill ? in.varint() : 0;
-        price = fill ? in.varint() : 0;
-        quantity = kind == Kind.MISSED ? 0 : in.varint();
-        timeMs = in.addedVarint();
-        open = 0;
-        // A later release's plain reduction may have more fields, after a price of zero.
-        if (kind == Kind.REDUCED && (price = in.addedVarint()) != 0) {
-            kind = Kind.AMENDED;
-            open = in.varint();
-        }
+        ResultWire.read(this, in);
         return this;
     }
 }

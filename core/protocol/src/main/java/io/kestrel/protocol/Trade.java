@@ -1,27 +1,53 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
+import static io.kestrel.codegen.Wire.Size.SMALL;
+import static io.kestrel.codegen.Wire.Size.WIDE;
+
+import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Wire;
+
 /** One message of a trades stream: a fill, ready to settle. Mutable so that one instance can serve a whole block. */
+@Message
 public final class Trade {
     /** With {@link #resultId}: the fill, in that matching group's results. */
+    @Wire(at = 1, size = SMALL)
     public int matchingGroup;
 
+    @Wire(at = 2, size = WIDE)
     public long resultId;
+
+    @Wire(at = 3)
     public int instrument;
+
+    @Wire(at = 4)
     public int buyer;
+
+    @Wire(at = 5)
     public int seller;
+
+    @Wire(at = 6)
     public long price;
+
+    @Wire(at = 7)
     public long quantity;
 
     /** The Unix time of the matching group's log entry. In trades from 0.1.0 it is zero, as are the side and orders. */
+    @Wire(at = 8, presence = ENDS_IF_ZERO, size = WIDE)
     public long timeMs;
 
     /** From {@link TradeId#generationOf}. */
+    @Wire(at = 9, size = SMALL)
     public int generation;
 
+    @Wire(at = 10)
     public boolean takerBuys;
 
     // The requests that entered the two orders.
+    @Wire(at = 11)
     public long buyerRequest;
+
+    @Wire(at = 12)
     public long sellerRequest;
 
     public TradeId id() {
@@ -29,37 +55,15 @@ public final class Trade {
     }
 
     public void write(Writer out) {
-        byte[] bytes = out.room(12 * Varints.MAX_BYTES);
-        int at = Varints.putSmall(bytes, out.length(), matchingGroup);
-        at = Varints.putWide(bytes, at, resultId);
-        at = Varints.put(bytes, at, (long) instrument);
-        at = Varints.put(bytes, at, (long) buyer);
-        at = Varints.put(bytes, at, (long) seller);
-        at = Varints.put(bytes, at, price);
-        at = Varints.put(bytes, at, quantity);
-        if (timeMs != 0) {
-            at = Varints.putWide(bytes, at, timeMs);
-            at = Varints.putSmall(bytes, at, generation);
-            at = Varints.putSmall(bytes, at, takerBuys ? 1 : 0);
-            at = Varints.put(bytes, Varints.put(bytes, at, buyerRequest), sellerRequest);
-        }
-        out.extendTo(at);
+        TradeWire.write(this, out);
     }
 
     /** The reader must hold exactly one message. Fields that a later release has added are passed over. */
     public Trade read(Reader in) {
-        matchingGroup = in.count();
-        resultId = in.varint();
-        instrument = in.count();
-        buyer = in.count();
-        seller = in.count();
-        price = in.varint();
-        quantity = in.varint();
-        timeMs = in.addedVarint();
-        generation = timeMs == 0 ? TradeId.generationOf(resultId, 0, 0) : in.count();
-        takerBuys = in.addedVarint() != 0;
-        buyerRequest = in.addedVarint();
-        sellerRequest = in.addedVarint();
+        TradeWire.read(this, in);
+        if (timeMs == 0) {
+            generation = TradeId.generationOf(resultId, 0, 0);
+        }
         return this;
     }
 }

@@ -2,9 +2,8 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.RequestContent;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,11 +12,8 @@ import java.util.TreeMap;
  * An account's requests that have no answer. The latest are in a ring of primitives. One that waits while thousands after it
  * are answered, as for a lost group, is moved out of it.
  */
-@SuppressWarnings("EnumOrdinal") // Ordinals never leave this class.
 final class Unanswered {
-    private static final Action[] ACTIONS = Action.values();
-    private static final TimeInForce[] TIFS = TimeInForce.values();
-    private static final int WORDS = 4;
+    private static final int WORDS = RequestContent.WORDS;
     private static final long ANSWERED = -1;
 
     /** A ring with more slots than this grows only if most are in use. */
@@ -66,14 +62,7 @@ final class Unanswered {
         if ((next - oldest) * WORDS == ring.length) {
             makeRoom();
         }
-        int at = slot(next, ring);
-        ring[at] = Integer.toUnsignedLong(request.instrument) << 16
-                | request.action.ordinal() << 8
-                | request.tif.ordinal() << 1
-                | (request.buy ? 1 : 0);
-        ring[at + 1] = request.price;
-        ring[at + 2] = request.quantity;
-        ring[at + 3] = request.target;
+        RequestContent.pack(request, ring, slot(next, ring));
         count++;
         return next++;
     }
@@ -81,16 +70,8 @@ final class Unanswered {
     /** Sets all fields but the account. */
     Request get(long number, Request into) {
         long[] words = number < oldest ? requireNonNull(stragglers.get(number)) : ring;
-        int at = slot(number, words);
-        long head = words[at];
+        RequestContent.unpack(into, words, slot(number, words));
         into.number = number;
-        into.instrument = (int) (head >>> 16);
-        into.action = ACTIONS[(int) (head >>> 8) & 0xFF];
-        into.tif = TIFS[(int) (head >>> 1) & 0x7F];
-        into.buy = (head & 1) != 0;
-        into.price = words[at + 1];
-        into.quantity = words[at + 2];
-        into.target = words[at + 3];
         return into;
     }
 

@@ -26,8 +26,6 @@ final class ResendWindows {
     /** A foreseen answer has its group a byte lower. */
     private static final int FORESEEN_SHIFT = 48;
 
-    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
-
     private final Accounts accounts;
     private final SentRequests sent;
     /** Pairs of words. Window 0 belongs to no account. */
@@ -84,7 +82,7 @@ final class ResendWindows {
 
     void record(long accountAddress, Incoming request, long answer) {
         long entry = entries.edit(indexOf(accountAddress, request.number), 2);
-        long hash = hash(request);
+        long hash = request.contentHash();
         entries.putLong(entry, 0, hash);
         entries.putLong(entry, 1, answer);
         entries.addToDigest(hash + request.number);
@@ -112,21 +110,10 @@ final class ResendWindows {
     }
 
     boolean hasSameContent(long accountAddress, Incoming request) {
-        return entries.get(indexOf(accountAddress, request.number)) == hash(request);
+        return entries.get(indexOf(accountAddress, request.number)) == request.contentHash();
     }
 
     private static int indexOf(long accountAddress, long number) {
         return getInt(accountAddress, Accounts.WINDOW) + 2 * ((int) number & (Report.RESEND_WINDOW - 1));
-    }
-
-    /** Each step is reversible, so a change in any one field always shows. */
-    private static long hash(Incoming request) {
-        long hash = stir((long) request.instrument << Integer.SIZE | request.head);
-        return stir(stir(hash + request.price) + request.quantity) + request.target;
-    }
-
-    private static long stir(long value) {
-        long product = value * ODD_MULTIPLIER;
-        return product ^ product >>> Integer.SIZE;
     }
 }

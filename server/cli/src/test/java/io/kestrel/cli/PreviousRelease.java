@@ -70,6 +70,14 @@ final class PreviousRelease {
         return run(local, command).lines();
     }
 
+    /** Its jar, which is built if need be. */
+    Path jar() throws IOException {
+        Run.of(List.of(home.resolve("kestrel").toString(), "--version")).lines();
+        try (var jars = Files.newDirectoryStream(home.resolve("target"), "kestrel-*.jar")) {
+            return jars.iterator().next();
+        }
+    }
+
     boolean runsIn(long pid) {
         return ProcessHandle.of(pid)
                 .flatMap(process -> process.info().commandLine())
