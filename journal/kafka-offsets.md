@@ -14,7 +14,7 @@ That left [K1](bug-k1-offset-means-another-id.md) and [K15](bug-k15-late-deletio
 | Option | Outcome |
 | --- | --- |
 | Log a fence's offsets before asking for its epoch | `offsets.pml` breaks it (`RESERVE_FIRST`): a paused leader spends them after its successor has made up for them |
-| Log them between getting the epoch and writing | Chosen. The successor's epoch is then later. It holds in 840,729 states |
+| Log them between getting the epoch and writing | Chosen. The successor's epoch is then later. It holds in 933,721 states |
 | Use up 2,000 offsets after every change of broker | Not exact, and every loss would cost 2,000 repeats. Not built |
 | Record the current topic in the sender's log | Readers would need it from the names' copy, and `up` creates topics before any log can be asked. Kafka's own list of topics tells all of them. If that goes back, the older topic is behind the trim point, and publishing stops as before |
 

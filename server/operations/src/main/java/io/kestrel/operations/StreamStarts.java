@@ -55,7 +55,7 @@ final class StreamStarts {
 
     /** What the stream's first kept message follows. A new leader may have yet to apply its first commands. */
     private Position startOf(String stream) throws IOException {
-        String group = (Streams.kind(stream).equals("results") ? "matching-" : "oms-") + Streams.source(stream);
+        String group = SenderLogs.senderOf(stream);
         NodeClient sender = cluster.node(maintenance.leaderOf(group).name());
         long lastIndex = sender.status(TIMEOUT).lastIndex();
         if (!Await.until(TIMEOUT, () -> sender.status(TIMEOUT).appliedIndex() >= lastIndex)) {
