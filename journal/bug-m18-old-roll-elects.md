@@ -1,6 +1,6 @@
 # M18: bad disks and hosts that had left elected a leader by an old roll
 
-**Fixed, except where the file is as old as the disk.** Found by models that tested members and storage.
+**Fixed, except where the file is as old as the disk. That election cannot be prevented, and its leader is refused.** Found by models that tested members and storage.
 
 **How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
 
@@ -16,7 +16,7 @@ After two changes that majority can be a minority of today's members, or have le
 
 **Fix.** The cluster's file is the only evidence outside the disk. A node that is not admitted, or is just formatted, gives no pre-vote and wins no election by all while two or more of its file's
 members are unaccounted for. One is accounted for if the candidate asks it, or if it has lately stood with no better log, as an empty node that waits to join does. A candidate names those
-that it asks, since an empty voter has no roll to judge by. A formatted node also votes only for a member of its file, as does a recovering one for a candidate of an older release.
+that it asks, since an empty voter has no roll to judge by. A formatted node also votes only for a member of its file.
 
 A model that checked this fix found that a group which had ever been forced then waited for good, because its empty joiners may not stand. They now show their empty log without standing.
 
@@ -26,8 +26,13 @@ A model that checked this fix found that a group which had ever been forced then
 | All of the file | After a power cut, one outdated address or one invited node would stop the group |
 | Dialling the file's members | Two links would share a name |
 
-**What is left.** If the file went back with the disk, the voters have just what they had before the change, when they had to elect a leader. Nothing that they can read tells the two apart.
-Nodes of 0.3.0 do not make the check.
+**Where the file went back too,** a leader is elected, and used to overwrite the current members if its term was higher. [Rolls now have an identity](roll-identity.md), by which
+current members and receiving groups refuse that leader, and stop it.
+
+**Proof that the election stays.** Take two runs. In the first, all members of a roll lose power, and return. In the second, their disks and files are copied at that moment, the group goes on and changes
+its members twice, and then hosts start from the copies and hear from nobody else. Each of those hosts has the same bytes and gets the same messages in both runs; clocks may show anything in either. In the first run they must elect
+a leader and serve, or every power cut would need an operator. So they do in the second, and can confirm what the current members never get. That lasts until a message arrives from something that
+remembers the change. Asking a receiving group first would only move the case, since a whole venue can go back together, and would make each group's recovery wait for another's.
 
 **Cost.** After reboots, a group also waits if a file is two members ahead of the log and they do not run, or two behind. The node's `NOTE` names them. A request for a vote has one more field.
 

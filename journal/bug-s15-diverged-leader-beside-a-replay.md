@@ -1,12 +1,18 @@
 # S15: a replica that has just diverged can lead beside one that replays
 
-**Open.** Described in [the page on leadership](leadership.md#serving-beside-a-follower-that-replays), and listed by a model that read it.
+**Narrowed to one exchange; the rest cannot be fixed.** Listed by a model that read [the page on leadership](leadership.md#serving-beside-a-follower-that-replays).
 
 **How it shows.** In the simulator, one member replays and the leader dies. The third has applied a command since its last check, and its state is then changed from
 outside, as bad memory or a bug would. It is elected and serves, until the replay ends and contradicts it.
 
-**Why no fix keeps promise 3.** A wrong state can be told from a right one only by a second replica that has applied the same entries. Here there is none until the
-replay ends, which can take 10 s, and output must resume within 5 s of the election. A sitting leader is in the same position between two checks.
+**What is fixed.** Replicas compared only at check entries, 100 ms apart, so a follower could carry a difference into an election although its leader had applied the same
+commands. They now [compare in every exchange](exchanged-digests.md), and one that has seen a difference serves nobody until a majority has decided.
+
+**Proof that the rest stays.** Take two runs. In both, the leader dies at time T, member B has applied the whole log, and member C needs 10 s to replay it. In the first, B is sound. In the second, a fault
+strikes B after its last exchange, and leaves it in a state that is wrong but consistent with its own checksums, as any wrongly computed write does. Until C has applied a command from
+after the fault, B receives the same messages in both runs, and it holds no second computation of that state. Making one is a replay, which takes B as long as C. So any rule makes B publish at the same time in both.
+Promise 3 demands that it does so within 5 s of its election in the first run, and then it does in the second. The same holds for a sitting leader during one round trip, unless every order waits for a
+follower to apply it.
 
 **What was tried.** Waiting was built and run in the simulator, by letting only a majority's digest endorse a new leader. The test below then passes, but:
 
@@ -28,4 +34,4 @@ every publication would close both, and that too waits for the replay.
 
 One way in was closed: a node that is not yet a member [no longer confirms a state](bug-m15-invited-node-outvotes.md).
 
-**Test.** `ReplayTest.aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays` is expected to fail.
+**Test.** `ReplayTest.aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays` stages the second run, and is expected to fail.
