@@ -153,18 +153,21 @@ public final class Restorer {
                 + "; what its folder held is in " + aside);
     }
 
-    /** A group that is younger than the backup gets no state, and borrows only its place in the log from another. The setup gives it the halt and the revocations before any account. */
+    /** A group that is younger than the backup gets no state. The setup gives it the halt and the revocations before any account. */
     private void found(Settings settings, Disk disk, Scratchpad witness, Wiring wiring) throws IOException {
         String group = settings.group();
-        boolean saved = backup.manifest().groups().contains(group);
         InputStream head = sealed(Positions.ENVELOPE, newHead(wiring, group));
+        if (!backup.manifest().groups().contains(group)) {
+            Transplant.foundAnew(settings, disk, witness, head);
+            return;
+        }
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
                 ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked()))
                 : InputStream.nullInputStream();
-        try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), saved ? group : "oms-1"))) {
+        try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             Transplant.found(settings, disk, witness, snapshot, image -> {
                 Positions.ENVELOPE.read(image);
-                return saved ? new SequenceInputStream(Collections.enumeration(List.of(head, image, end))) : head;
+                return new SequenceInputStream(Collections.enumeration(List.of(head, image, end)));
             });
         }
     }
