@@ -40,9 +40,21 @@ public sealed interface NodeMessage {
     @Tag(35)
     record Status(NodeStatus status) implements NodeMessage {}
 
-    /** Shuts out earlier epochs and returns the {@link Tail}, in one committed step. Replies repeat the attempt. */
+    /**
+     * Shuts out earlier epochs and returns the {@link Tail}, in one committed step. Replies repeat the attempt.
+     *
+     * @param lineage that of the sending group's committed roll, which shuts out earlier rolls too. Only a node's counts
+     */
     @Tag(36)
-    record Fence(String stream, long attempt, Epoch epoch) implements NodeMessage {}
+    record Fence(
+            String stream,
+            long attempt,
+            Epoch epoch,
+            @Since(5) Lineage lineage) implements NodeMessage {
+        public Fence(String stream, long attempt, Epoch epoch) {
+            this(stream, attempt, epoch, Lineage.NONE);
+        }
+    }
 
     /** Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log. */
     @Tag(37)
@@ -53,8 +65,17 @@ public sealed interface NodeMessage {
     record Tail(String stream, long attempt, Position tail, long consumedId, Pressure pressure)
             implements NodeMessage {}
 
+    /** In the answer to a node's fence, {@code proof} is the latest roll of its group that the receiver knows. */
     @Tag(39)
-    record Refused(String stream, long attempt, Refusal cause) implements NodeMessage {}
+    record Refused(
+            String stream,
+            long attempt,
+            Refusal cause,
+            @Since(5) Lineage proof) implements NodeMessage {
+        public Refused(String stream, long attempt, Refusal cause) {
+            this(stream, attempt, cause, Lineage.NONE);
+        }
+    }
 
     /**
      * Asks any node that is not recovering for the messages after {@code afterId}, through {@code lastId}.

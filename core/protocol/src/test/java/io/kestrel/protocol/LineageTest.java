@@ -35,7 +35,9 @@ class LineageTest {
     @Test
     void anUncommittedChangeProvesOnlyTheOneBeforeAndOnlyInItsOwnEra() {
         long forcedTerm = Eras.firstTerm(1);
-        Lineage proof = changed.withChange(new Mark(1, 3)).withReign(new Mark(forcedTerm, 4)).settled();
+        Lineage proof = changed.withChange(new Mark(1, 3))
+                .withReign(new Mark(forcedTerm, 4))
+                .settled();
 
         assertThat(proof.outdates(founded, 2)).isTrue();
         assertThat(proof.outdates(changed, 2)).isFalse();

@@ -55,19 +55,35 @@ public final class Transplant {
             throws IOException {
         SnapshotFile.Opened source = SnapshotFile.open(snapshot);
         Snapshot old = source.head();
-        write(settings, dataFolder, pad, headOf(settings, old.id(), old.index(), old.term(), old.timeMs()), edit.apply(source.image()));
+        write(
+                settings,
+                dataFolder,
+                pad,
+                headOf(settings, old.id(), old.index(), old.term(), old.timeMs()),
+                edit.apply(source.image()));
     }
 
     /** The same for a group that has no snapshot. It starts in era 0, since it was never forced. */
-    public static void foundAnew(Settings settings, Disk dataFolder, Scratchpad pad, InputStream image) throws IOException {
+    public static void foundAnew(Settings settings, Disk dataFolder, Scratchpad pad, InputStream image)
+            throws IOException {
         write(settings, dataFolder, pad, headOf(settings, 1, 1, 1, 0), image);
     }
 
     private static Snapshot headOf(Settings settings, long id, long index, long term, long timeMs) {
-        return new Snapshot(settings.groupStamp(), id, index, term, timeMs, List.of(), Agreement.Confirmed.NONE, false, Lineage.NONE);
+        return new Snapshot(
+                settings.groupStamp(),
+                id,
+                index,
+                term,
+                timeMs,
+                List.of(),
+                Agreement.Confirmed.NONE,
+                false,
+                Lineage.NONE);
     }
 
-    private static void write(Settings settings, Disk dataFolder, Scratchpad pad, Snapshot head, InputStream image) throws IOException {
+    private static void write(Settings settings, Disk dataFolder, Scratchpad pad, Snapshot head, InputStream image)
+            throws IOException {
         SnapshotFile.write(dataFolder, head, image);
         new Witness(pad).clear();
         StoreLoader.format(settings, dataFolder, pad);

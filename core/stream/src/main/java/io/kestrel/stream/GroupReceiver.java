@@ -5,6 +5,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.GroupLink;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
     private final long timeoutNs;
     private @Nullable Session session;
     private Epoch epoch = new Epoch("", 0, 0);
+    private Lineage shown = Lineage.NONE;
     private long attempt;
     private boolean fenced;
 
@@ -32,7 +34,8 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
         epoch = newEpoch;
         session = newSession;
         fenced = false;
-        link.send(new NodeMessage.Fence(stream, ++attempt, epoch));
+        shown = newSession.lineage();
+        link.send(new NodeMessage.Fence(stream, ++attempt, epoch, shown));
     }
 
     @Override
@@ -48,6 +51,9 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
     @Override
     public void poll(long nowNs) {
         link.poll(nowNs);
+        if (session != null && !shown.isSameRoll(session.lineage())) {
+            session.onFailure("it has yet to learn of this group's new members");
+        }
     }
 
     @Override
@@ -80,6 +86,7 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
             fenced = true;
             session.onTail(tail.tail(), tail.consumedId(), tail.pressure());
         } else if (session != null && message instanceof NodeMessage.Refused refused && refused.attempt() == attempt) {
+            session.onProof(refused.proof());
             session.onFailure("refused, " + refused.cause().name().toLowerCase(Locale.ROOT));
         }
     }

@@ -2,6 +2,7 @@ package io.kestrel.stream;
 
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
@@ -73,6 +74,12 @@ public final class Host implements StateMachine {
     public Inlet inlet(String stream) {
         Inlet inlet = inlets.get(stream);
         return inlet != null ? inlet : new Inlet(stream);
+    }
+
+    /** The latest roll that a stream's group has shown in a generation. It waits as {@link #machine} does. */
+    public Lineage senderOf(String stream, long generation) {
+        worker.await();
+        return state.senders.proofOf(stream, generation);
     }
 
     /** Keys that this group refuses. Any thread may read the set. */

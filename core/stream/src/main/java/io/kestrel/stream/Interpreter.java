@@ -2,6 +2,7 @@ package io.kestrel.stream;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a group's replicated state, and what each command of its log does to it: a {@link Machine}, the fenced inlets
@@ -25,6 +27,7 @@ import org.agrona.DirectBuffer;
 final class Interpreter {
     final PendingOutputs outputs = new PendingOutputs();
     final Machine machine;
+    final Senders senders = new Senders();
     final Set<Identity> revoked = new LinkedHashSet<>();
 
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
@@ -60,9 +63,7 @@ final class Interpreter {
             open(stream).passOver(start.after());
         } else if (command instanceof LogCommand.Fence fence) {
             stream = fence.stream();
-            refusal = fence.guest().isEmpty() || machine.onGuest(stream, fence.guest())
-                    ? open(stream).fence(fence.epoch())
-                    : NodeMessage.Refusal.NOT_WANTED;
+            refusal = fence(fence);
         } else if (command instanceof LogCommand.Trim trim) {
             trim(trim);
         } else if (command instanceof LogCommand.Call call) {
@@ -121,7 +122,8 @@ final class Interpreter {
                 List.copyOf(revoked),
                 0,
                 bookmarks.all(),
-                List.copyOf(registries.values()));
+                List.copyOf(registries.values()),
+                senders.all());
     }
 
     /** Loads the rest of an image into a new interpreter. */
@@ -140,6 +142,7 @@ final class Interpreter {
         revoked.addAll(head.revoked());
         head.bookmarks().forEach(mark -> bookmarks.place(mark, false));
         head.registries().forEach(this::keep);
+        head.senders().forEach(senders::keep);
         head.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
     }
 
@@ -148,6 +151,16 @@ final class Interpreter {
         return machine.rules().started() < Rules.BASELINE
                 && inlets.isEmpty()
                 && outputs.positions().isEmpty();
+    }
+
+    private NodeMessage.@Nullable Refusal fence(LogCommand.Fence fence) {
+        if (!fence.guest().isEmpty() && !machine.onGuest(fence.stream(), fence.guest())) {
+            return NodeMessage.Refusal.NOT_WANTED;
+        }
+        if (machine.rules().started() >= Lineage.SINCE_RULES && !senders.admit(fence)) {
+            return NodeMessage.Refusal.STALE_TERM;
+        }
+        return open(fence.stream()).fence(fence.epoch());
     }
 
     /** Nothing comes before a group's founding, whatever has been sent to it. */

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
@@ -18,7 +19,15 @@ public sealed interface LogCommand {
 
     /** {@code guest} is the subject of a publish key, or empty for a node. */
     @Tag(1)
-    record Fence(String stream, Epoch epoch, @Since(2) String guest) implements LogCommand {}
+    record Fence(
+            String stream,
+            Epoch epoch,
+            @Since(2) String guest,
+            @Since(5) Lineage lineage) implements LogCommand {
+        public Fence(String stream, Epoch epoch, String guest) {
+            this(stream, epoch, guest, Lineage.NONE);
+        }
+    }
 
     /** A publisher's block. It counts only if its epoch is the fence's and it starts at the tail. */
     @Tag(2)

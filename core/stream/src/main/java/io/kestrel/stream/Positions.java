@@ -20,18 +20,20 @@ public record Positions(
         List<Identity> revoked,
         long startsGeneration,
         @Since(4) List<Bookmarks.Mark> bookmarks,
-        @Since(4) List<Registry> registries) {
+        @Since(4) List<Registry> registries,
+        @Since(5) List<Senders.Sender> senders) {
     public static final Envelope<Positions> ENVELOPE = new Envelope<>(Positions.class);
 
     public Positions(
             List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
-        this(inputs, outputs, revoked, startsGeneration, List.of(), List.of());
+        this(inputs, outputs, revoked, startsGeneration, List.of(), List.of(), List.of());
     }
 
     /** Without the fields of a later version it has the bytes that earlier releases put into a digest. */
     DirectBuffer sealed() {
-        int version =
-                registries.stream().anyMatch(Registry::owned) ? 5 : bookmarks.isEmpty() && registries.isEmpty() ? 3 : 4;
+        int version = !senders.isEmpty() || registries.stream().anyMatch(Registry::owned)
+                ? 5
+                : bookmarks.isEmpty() && registries.isEmpty() ? 3 : 4;
         return ENVELOPE.seal(this, new Writer(), version);
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Leadership;
 import java.util.ArrayDeque;
@@ -66,6 +67,16 @@ public final class Proposer implements Host.Observer {
         if (replica.get().isLeading()) {
             replica.get().confirm(action);
         }
+    }
+
+    /** See {@link Leadership#lineage}. */
+    Lineage lineage() {
+        return replica.get().lineage();
+    }
+
+    /** See {@link Leadership#onProof}. */
+    void onProof(Lineage proof) {
+        replica.get().onProof(proof);
     }
 
     public boolean isCommitting() {

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Reader;
@@ -325,6 +326,16 @@ public final class Publisher {
                 trouble = message;
                 restart(checked ? 0 : RETRY_NS);
             }
+        }
+
+        @Override
+        public Lineage lineage() {
+            return proposer.lineage();
+        }
+
+        @Override
+        public void onProof(Lineage proof) {
+            proposer.onProof(proof);
         }
 
         @Override

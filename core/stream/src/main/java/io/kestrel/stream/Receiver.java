@@ -3,6 +3,7 @@ package io.kestrel.stream;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
 import java.util.List;
@@ -58,6 +59,14 @@ public interface Receiver {
 
         /** The session is over, and the fate of its unanswered appends is unknown. */
         void onFailure(String cause);
+
+        /** That of the sending group's committed roll. */
+        default Lineage lineage() {
+            return Lineage.NONE;
+        }
+
+        /** The receiver knows this roll of the sending group to be committed. */
+        default void onProof(Lineage proof) {}
 
         /** What the oldest message that the sender still holds follows. */
         default Position trimmed() {

@@ -209,7 +209,8 @@ public final class Restorer {
                         .toList(),
                 plan.generation(),
                 List.of(),
-                wiring.config().kafka().isEmpty() ? List.of() : registriesOf(wiring.outputsOf(group), old));
+                wiring.config().kafka().isEmpty() ? List.of() : registriesOf(wiring.outputsOf(group), old),
+                List.of());
     }
 
     /** With these a leader gives a new Kafka the consumers' names before it trims. Before rules 4 only the manifest had them. */
