@@ -12,6 +12,7 @@ import com.sun.source.tree.ReturnTree;
 import com.sun.source.tree.StatementTree;
 import com.sun.source.tree.ThrowTree;
 import com.sun.source.tree.Tree;
+import com.sun.source.tree.UnaryTree;
 import com.sun.source.util.TreePath;
 import com.sun.source.util.TreePathScanner;
 import com.sun.source.util.Trees;
@@ -72,6 +73,11 @@ final class MissingCases extends TreePathScanner<@Nullable Void, @Nullable Void>
         for (Tree outer : getCurrentPath()) {
             if (outer instanceof IfTree choice && inner.equals(choice.getElseStatement())) {
                 conditions.add(choice.getCondition());
+            } else if (outer instanceof IfTree choice
+                    && inner.equals(choice.getThenStatement())
+                    && ((ParenthesizedTree) choice.getCondition()).getExpression() instanceof UnaryTree not
+                    && not.getKind() == Tree.Kind.LOGICAL_COMPLEMENT) {
+                conditions.add(not.getExpression());
             } else if (outer instanceof BlockTree block) {
                 for (StatementTree earlier :
                         block.getStatements().subList(0, block.getStatements().indexOf(inner))) {

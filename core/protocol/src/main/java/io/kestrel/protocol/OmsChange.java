@@ -33,11 +33,6 @@ public sealed interface OmsChange {
         public Transfer(String key, List<Movement> movements) {
             this(key, movements, 0);
         }
-
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
     }
 
     /** A deposit if the amount is positive, a withdrawal if it is negative. */
@@ -48,33 +43,18 @@ public sealed interface OmsChange {
      * groups must add up to {@link Long#MAX_VALUE} at most. It is zero until set.
      */
     @Tag(2)
-    record SetSupplyCap(long cap) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record SetSupplyCap(long cap) implements OmsChange {}
 
     /**
      * An instrument's lot, and its tick times its lot, must be whole numbers of its assets' units. One that is listed
      * already must be given exactly as it was.
      */
     @Tag(3)
-    record ListInstruments(List<Instrument> instruments) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record ListInstruments(List<Instrument> instruments) implements OmsChange {}
 
     /** No account may be added to two groups. */
     @Tag(4)
-    record AddAccounts(AccountRange accounts) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record AddAccounts(AccountRange accounts) implements OmsChange {}
 
     /**
      * Instrument 0 is the venue. The group admits requests by the new state at once, and asks matching for it.
@@ -87,30 +67,15 @@ public sealed interface OmsChange {
         public SetTrading(int instrument, TradingState state) {
             this(instrument, state, false);
         }
-
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
     }
 
     /** A stopped account's orders and withdrawals are refused; it can still cancel. Its orders may be cancelled too. */
     @Tag(6)
-    record StopAccount(int account, boolean stopped, boolean cancelOrders) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record StopAccount(int account, boolean stopped, boolean cancelOrders) implements OmsChange {}
 
     /** Zero is no limit. Account 0 sets the limits of the accounts that have none of their own. */
     @Tag(7)
-    record SetLimits(int account, int ordersPerSecond, int openOrders) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record SetLimits(int account, int ordersPerSecond, int openOrders) implements OmsChange {}
 
     /**
      * Fixes a table's capacity, at the expense of the tables that are not fixed. Zero rows make it follow the memory again.
@@ -118,30 +83,15 @@ public sealed interface OmsChange {
      * @param ignoreMemory allows more rows than would fit if each took the most that it can
      */
     @Tag(40)
-    record SetCapacity(Capacity table, long rows, boolean ignoreMemory) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record SetCapacity(Capacity table, long rows, boolean ignoreMemory) implements OmsChange {}
 
     /** Revokes one key for good. A session that logged in with it ends. */
     @Tag(8)
-    record Revoke(Identity key) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record Revoke(Identity key) implements OmsChange {}
 
     /** Applies this version of the rules to everything later in the log. The version never falls. */
     @Tag(9)
-    record SetRules(int version) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record SetRules(int version) implements OmsChange {}
 
     /**
      * Names an asset, once. One that a listing has used keeps the unit that it took then.
@@ -149,64 +99,18 @@ public sealed interface OmsChange {
      * @param revalue lets it take the unit of a retired listing instead, which changes what every balance is worth
      */
     @Tag(10)
-    record AddAsset(Asset asset, boolean revalue) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record AddAsset(Asset asset, boolean revalue) implements OmsChange {}
 
     /**
      * Gives a group assets and instruments exactly as the first group has them. Groups that each worked out the units
      * for themselves could differ, if they heard of listings in different orders.
      */
     @Tag(11)
-    record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
+    record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {}
 
     /** Ends the group's alarms, unless more results have contradicted its orders than the operator saw. */
     @Tag(12)
-    record ClearAlarm(long strayResults) implements OmsChange {
-        @Override
-        public <R> R match(Cases<R> cases) {
-            return cases.on(this);
-        }
-    }
-
-    <R> R match(Cases<R> cases);
-
-    /** A method for each change, so that code which forgets one does not compile. */
-    interface Cases<R> {
-        R on(Transfer change);
-
-        R on(SetSupplyCap change);
-
-        R on(ListInstruments change);
-
-        R on(AddAccounts change);
-
-        R on(SetTrading change);
-
-        R on(StopAccount change);
-
-        R on(SetLimits change);
-
-        R on(SetCapacity change);
-
-        R on(Revoke change);
-
-        R on(SetRules change);
-
-        R on(AddAsset change);
-
-        R on(CopyListings change);
-
-        R on(ClearAlarm change);
-    }
+    record ClearAlarm(long strayResults) implements OmsChange {}
 
     /** The same for changes that overwrite each other, and empty for one that only adds. Machines store its fingerprint. */
     default Optional<String> setting() {
@@ -220,7 +124,17 @@ public sealed interface OmsChange {
             return Optional.of("capacity " + capacity.table().label());
         } else if (this instanceof SetSupplyCap) {
             return Optional.of("supply cap");
+        } else if (this instanceof ClearAlarm) {
+            return Optional.of("alarms");
+        } else if (this instanceof Transfer
+                || this instanceof ListInstruments
+                || this instanceof CopyListings
+                || this instanceof AddAsset
+                || this instanceof AddAccounts
+                || this instanceof Revoke
+                || this instanceof SetRules) {
+            return Optional.empty();
         }
-        return this instanceof ClearAlarm ? Optional.of("alarms") : Optional.empty();
+        throw new NoOtherCase(this);
     }
 }

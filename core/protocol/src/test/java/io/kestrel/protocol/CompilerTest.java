@@ -98,6 +98,8 @@ class CompilerTest {
     @CsvSource(delimiter = '#', textBlock = """
             if (x instanceof A a) { f(x); } else if (x instanceof B || x instanceof C) {} else END #
             if (x instanceof A) return; if (x instanceof Inner) { f(x); return; } END              #
+            if (x instanceof A) {} else if (!(x instanceof B || x instanceof C)) END               #
+            if (x instanceof A) {} else if (!(x instanceof B)) END                                 # Probe.C
             if (x instanceof A) {} else if (x instanceof B) {} else { END }                        # Probe.C
             if (x instanceof Inner) return; if (x instanceof A a && a.on()) return; END            # Probe.A
             if (x instanceof A) { f(x); } else if (x instanceof Inner) { return; } END             # Probe.A

@@ -7,6 +7,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OldRelease;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -161,8 +162,12 @@ public final class Inbox {
             if (accept(sender, link, offer.term())) {
                 ((Follower) roles.current()).onOffer(from, link, offer);
             }
-        } else {
+        } else if (message instanceof PeerMessage.SnapshotPiece
+                || message instanceof PeerMessage.FetchSnapshot
+                || message instanceof PeerMessage.SnapshotBad) {
             installer.onMessage(link, message);
+        } else if (!(message instanceof PeerMessage.Hello)) {
+            throw new NoOtherCase(message);
         }
     }
 

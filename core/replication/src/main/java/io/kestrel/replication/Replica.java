@@ -7,6 +7,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
@@ -297,10 +298,14 @@ public final class Replica implements Leadership {
             return handovers.handOverTo(transfer.to());
         } else if (request instanceof NodeMessage.Invite invite) {
             return ((Leader) roles.current()).invite(invite.joiner());
+        } else if (request instanceof NodeMessage.ChangeMembers change) {
+            return ((Leader) roles.current()).changeMembers(change);
+        } else if (request instanceof NodeMessage.Revoke
+                || request instanceof NodeMessage.StartReading
+                || request instanceof NodeMessage.Upkeep) {
+            return "";
         }
-        return request instanceof NodeMessage.ChangeMembers change
-                ? ((Leader) roles.current()).changeMembers(change)
-                : "";
+        throw new NoOtherCase(request);
     }
 
     /** {@code trouble} is reported if replication has none of its own. */

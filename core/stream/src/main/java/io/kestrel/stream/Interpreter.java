@@ -3,6 +3,7 @@ package io.kestrel.stream;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Lineage;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -58,9 +59,11 @@ final class Interpreter {
         } else if (command instanceof LogCommand.Intake intake) {
             stream = intake.stream();
             refusal = open(stream).take(intake.excerpt(), machine);
-        } else if (command instanceof LogCommand.StartReading start && mayPassOver(start)) {
-            stream = start.stream();
-            open(stream).passOver(start.after());
+        } else if (command instanceof LogCommand.StartReading start) {
+            if (mayPassOver(start)) {
+                stream = start.stream();
+                open(stream).passOver(start.after());
+            }
         } else if (command instanceof LogCommand.Fence fence) {
             stream = fence.stream();
             refusal = fence(fence);
@@ -71,17 +74,21 @@ final class Interpreter {
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
             machine.startEra(start.era(), timeMs);
-        } else if (command instanceof LogCommand.StartGeneration start && isBlank()) {
-            Position first = Generations.founding(start.generation());
-            start.streams().forEach(name -> outputs.named(name).skipTo(first));
-            machine.startGeneration(start.generation());
-        } else if (command instanceof LogCommand.StartRules start
-                && start.version() > machine.rules().started()) {
-            if (!isBounded()) {
-                inlets.entrySet()
-                        .removeIf(inlet -> inlet.getValue().tail().id() == 0 && !machine.keepsFence(inlet.getKey()));
+        } else if (command instanceof LogCommand.StartGeneration start) {
+            if (isBlank()) {
+                Position first = Generations.founding(start.generation());
+                start.streams().forEach(name -> outputs.named(name).skipTo(first));
+                machine.startGeneration(start.generation());
             }
-            machine.startRules(start.version(), timeMs);
+        } else if (command instanceof LogCommand.StartRules start) {
+            if (start.version() > machine.rules().started()) {
+                if (!isBounded()) {
+                    inlets.entrySet()
+                            .removeIf(
+                                    inlet -> inlet.getValue().tail().id() == 0 && !machine.keepsFence(inlet.getKey()));
+                }
+                machine.startRules(start.version(), timeMs);
+            }
         } else if (command instanceof LogCommand.Revoke revoke) {
             if (!isBounded() || revoked.size() < Host.MAX_REVOKED) {
                 revoked.add(revoke.key());
@@ -98,10 +105,13 @@ final class Interpreter {
             reply = Registry.CODEC.encode(keep(kept.replacedBy(replace.next(), replace.seenVersion())));
         } else if (command instanceof LogCommand.ReserveOffsets reserve) {
             bookmarks.reserve(reserve.stream(), reserve.offsets());
-        } else if (command instanceof LogCommand.Skip skip
-                && open(skip.stream()).skipTo(skip.to())) {
-            stream = skip.stream();
-            outputs.named(stream).skipTo(skip.to());
+        } else if (command instanceof LogCommand.Skip skip) {
+            if (open(skip.stream()).skipTo(skip.to())) {
+                stream = skip.stream();
+                outputs.named(stream).skipTo(skip.to());
+            }
+        } else if (!(command instanceof LogCommand.Note)) {
+            throw new NoOtherCase(command);
         }
         Inlet changed = inlets.get(stream);
         return new Applied(index, refusal, reply, changed == null ? null : changed.state(), ends);

@@ -1,5 +1,6 @@
 package io.kestrel.kafka;
 
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
@@ -129,8 +130,12 @@ public final class KafkaBus implements Bus {
             return consumers.retire(stream, validName(call.consumer()), timeout);
         } else if (call instanceof BusCall.Commit commit) {
             return consumers.commit(commit, known, timeout);
+        } else if (call instanceof BusCall.Describe) {
+            return consumers.describe(stream, timeout);
+        } else if (call instanceof BusCall.Recall || call instanceof BusCall.Adopt) {
+            throw new IllegalArgumentException("only the built-in bus takes " + call.getClass().getSimpleName());
         }
-        return consumers.describe(stream, timeout);
+throw new NoOtherCase(call);
     }
 
     /** A repair or a restore leaves its gap in the middle of a topic. */

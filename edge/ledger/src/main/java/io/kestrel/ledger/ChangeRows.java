@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
@@ -158,8 +159,10 @@ final class ChangeRows implements Rows {
                     Long.toString(it.resultId()));
         } else if (event instanceof Change.OpeningBalance it) {
             return Map.of("kind", "opening_balance", "account", it.account(), "asset", it.asset(), "units", it.units());
-        }
-        return Map.of("kind", event instanceof Change.OpeningEnded ? "opening_end" : "other");
+} else if (event instanceof Change.OpeningEnded) {
+return Map.of("kind", "opening_end");
+}
+throw new NoOtherCase(event);
     }
 
     private static Map<String, Object> fieldsOf(Instrument instrument, Terms terms) {

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
@@ -142,8 +143,10 @@ final class LedgerPort implements Link.Listener {
                         Piece.CODEC.encode(ledger.leftovers().orBetter(piece, read.stream(), afterId)),
                         piece instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.DAMAGED);
             });
-        } else {
+        } else if (query instanceof LedgerCall.GetHoldings) {
             send(link, new NodeMessage.Reply(call, Holdings.CODEC.encode(ledger.holdings())));
+} else {
+throw new NoOtherCase(query);
         }
     }
 

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.ConsumerList;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Since;
@@ -416,8 +417,10 @@ public final class BusMachine implements Machine {
             consumers.merge(consumer, commit.id(), Math::max);
         } else if (call instanceof BusCall.Recall recall) {
             consumers.merge(consumer, recall.id(), Math::max);
-        } else {
+        } else if (call instanceof BusCall.Retire) {
             consumers.remove(consumer);
+        } else if (!(call instanceof BusCall.Adopt || call instanceof BusCall.Describe)) {
+            throw new NoOtherCase(call);
         }
         return "";
     }

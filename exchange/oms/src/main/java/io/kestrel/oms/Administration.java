@@ -7,6 +7,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.AddAccounts;
@@ -61,7 +62,7 @@ final class Administration {
             if (ordered) {
                 recent.requireNotOvertaken(call);
             }
-            List<Change.Event> effects = call.change().match(new Effects(call, timeMs));
+            List<Change.Event> effects = apply(call.change(), call.clearedBy(), timeMs);
             entry = state.auditTrail.add(timeMs, call.by(), action, "");
             if (!reserves) {
                 publish(entry, effects);
@@ -91,95 +92,45 @@ final class Administration {
     }
 
     /** Applies one change, and returns what a ledger needs to know of it. */
-    private final class Effects implements OmsChange.Cases<List<Change.Event>> {
-        private final OmsCall.Admin call;
-        private final long timeMs;
-
-        Effects(OmsCall.Admin call, long timeMs) {
-            this.call = call;
-            this.timeMs = timeMs;
-        }
-
-        @Override
-        public List<Change.Event> on(Transfer transfer) {
-            return treasury.transfer(transfer, call.clearedBy(), timeMs);
-        }
-
-        @Override
-        public List<Change.Event> on(ListInstruments list) {
+    private List<Change.Event> apply(OmsChange change, List<Integer> clearedBy, long timeMs) {
+        if (change instanceof Transfer transfer) {
+            return treasury.transfer(transfer, clearedBy, timeMs);
+        } else if (change instanceof ListInstruments list) {
             return openingStreams(new ListingDraft(state).list(list.instruments()));
-        }
-
-        @Override
-        public List<Change.Event> on(OmsChange.CopyListings copy) {
+        } else if (change instanceof OmsChange.CopyListings copy) {
             return openingStreams(new ListingDraft(state).copy(copy));
-        }
-
-        @Override
-        public List<Change.Event> on(OmsChange.AddAsset add) {
+        } else if (change instanceof OmsChange.AddAsset add) {
             return new ListingDraft(state).name(add);
-        }
-
-        @Override
-        public List<Change.Event> on(Revoke revoke) {
+        } else if (change instanceof Revoke revoke) {
             revoke(revoke.key());
             return List.of(ChangeWriter.revoked(revoke.key()));
-        }
-
-        @Override
-        public List<Change.Event> on(SetSupplyCap supply) {
+        } else if (change instanceof SetSupplyCap supply) {
             treasury.setSupplyCap(supply.cap());
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(OmsChange.ClearAlarm clear) {
+        } else if (change instanceof OmsChange.ClearAlarm clear) {
             long strays = state.venue.get(Venue.STRAY_RESULTS);
             refuseIf(
                     strays > clear.strayResults(),
                     "there are now " + strays + " contradictions, not " + clear.strayResults());
             state.venue.clearAlarms();
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(AddAccounts add) {
+        } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(SetTrading trading) {
+        } else if (change instanceof SetTrading trading) {
             setTrading(trading);
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(StopAccount stop) {
+        } else if (change instanceof StopAccount stop) {
             stop(stop);
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(SetLimits limits) {
+        } else if (change instanceof SetLimits limits) {
             setLimits(limits);
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(OmsChange.SetCapacity set) {
+        } else if (change instanceof OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());
-            return List.of();
-        }
-
-        @Override
-        public List<Change.Event> on(SetRules rules) {
+        } else if (change instanceof SetRules rules) {
             refuseIf(
                     rules.version() < state.venue.rulesVersion(),
                     "the rules are at version " + state.venue.rulesVersion() + " and cannot go back");
-            return List.of();
+        } else {
+            throw new NoOtherCase(change);
         }
+        return List.of();
     }
 
     private List<Change.Event> openingStreams(List<Change.Event> listed) {

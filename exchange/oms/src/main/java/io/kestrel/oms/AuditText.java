@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.AddAccounts;
 import io.kestrel.protocol.OmsChange.ListInstruments;
@@ -30,7 +31,7 @@ final class AuditText {
 
     static String of(OmsChange change) {
         StringBuilder line = new StringBuilder();
-        change.match(new Description())
+        describe(change)
                 .codePoints()
                 .limit(MAX_CHARS)
                 .forEach(c -> line.appendCodePoint(Character.isISOControl(c) ? '?' : c));
@@ -49,78 +50,42 @@ final class AuditText {
                 + ")";
     }
 
-    private static final class Description implements OmsChange.Cases<String> {
-        @Override
-        public String on(Transfer transfer) {
+    private static String describe(OmsChange change) {
+        if (change instanceof Transfer transfer) {
             return "transfer " + transfer.key() + ": " + firstOf(transfer.movements(), Treasury::describe);
-        }
-
-        @Override
-        public String on(SetSupplyCap supply) {
+        } else if (change instanceof SetSupplyCap supply) {
             return "set the supply cap to " + supply.cap();
-        }
-
-        @Override
-        public String on(ListInstruments list) {
+        } else if (change instanceof ListInstruments list) {
             return "list " + firstOf(list.instruments(), AuditText::of);
-        }
-
-        @Override
-        public String on(OmsChange.AddAsset add) {
+        } else if (change instanceof OmsChange.AddAsset add) {
             return (add.revalue() ? "name and revalue " : "name ") + of(add.asset());
-        }
-
-        @Override
-        public String on(OmsChange.CopyListings copy) {
+        } else if (change instanceof OmsChange.CopyListings copy) {
             return "copy " + copy.assets().size() + " assets and "
                     + copy.listings().size() + " instruments from the first group";
-        }
-
-        @Override
-        public String on(OmsChange.ClearAlarm clear) {
+        } else if (change instanceof OmsChange.ClearAlarm clear) {
             return "clear the alarms, with " + clear.strayResults() + " contradictions";
-        }
-
-        @Override
-        public String on(AddAccounts add) {
+        } else if (change instanceof AddAccounts add) {
             AccountRange range = add.accounts();
             return "add accounts " + range.first() + " to " + range.last() + " by " + range.stride();
-        }
-
-        @Override
-        public String on(SetTrading trading) {
+        } else if (change instanceof SetTrading trading) {
             return "set " + (trading.instrument() == 0 ? "the venue" : "instrument " + trading.instrument()) + " to "
                     + label(trading.state());
-        }
-
-        @Override
-        public String on(StopAccount stop) {
+        } else if (change instanceof StopAccount stop) {
             return (stop.stopped() ? "stop" : "resume") + " account " + stop.account()
                     + (stop.cancelOrders() ? " and cancel its orders" : "");
-        }
-
-        @Override
-        public String on(SetLimits limits) {
+        } else if (change instanceof SetLimits limits) {
             return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
                     + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";
-        }
-
-        @Override
-        public String on(OmsChange.SetCapacity set) {
+        } else if (change instanceof OmsChange.SetCapacity set) {
             return "set the capacity of " + set.table().label() + " to " + (set.rows() == 0 ? "what fits" : set.rows())
                     + (set.ignoreMemory() ? ", whatever the memory" : "");
-        }
-
-        @Override
-        public String on(Revoke revoke) {
+        } else if (change instanceof Revoke revoke) {
             return "revoke " + label(revoke.key().scope()) + " key "
                     + revoke.key().serial() + " of " + revoke.key().subject();
-        }
-
-        @Override
-        public String on(SetRules rules) {
+        } else if (change instanceof SetRules rules) {
             return "set the rules to version " + rules.version();
         }
+        throw new NoOtherCase(change);
     }
 
     private static <T> String firstOf(List<T> items, Function<T, String> describe) {

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
@@ -84,8 +85,10 @@ final class Queries {
             return new OmsReply.AuditTrail(
                     state.auditTrail.slice(get.afterNumber(), TEXT_PAGE_ITEMS),
                     Math.max(get.afterNumber(), 0) < state.auditTrail.size() - TEXT_PAGE_ITEMS);
+        } else if (query instanceof OmsCall.GetVenue) {
+            return venue();
         }
-        return venue();
+        throw new NoOtherCase(query);
     }
 
     private OmsReply unknown(int accountId) {

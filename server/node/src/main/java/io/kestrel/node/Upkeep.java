@@ -9,6 +9,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsCall;
@@ -29,6 +30,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A node's side of backup and repair. */
 final class Upkeep {
+    private static final String NEEDS_ADMIN = "this needs an admin key";
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     private final Platform platform;
@@ -79,11 +81,12 @@ final class Upkeep {
             reply.accept(Rules.CODEC.encode(host.machine().rules()));
         } else if (request instanceof NodeMessage.GetMemory) {
             reply.accept(memory.answer());
-        } else if (request instanceof NodeMessage.ReplaceRegistry replace
-                && (session.scope() == Scope.ADMIN || session.scope() == Scope.NODE)) {
-            refusal = replaceRegistry(session, replace, reply);
+        } else if (request instanceof NodeMessage.ReplaceRegistry replace) {
+            refusal = session.scope() == Scope.ADMIN || session.scope() == Scope.NODE
+                    ? replaceRegistry(session, replace, reply)
+                    : NEEDS_ADMIN;
         } else if (session.scope() != Scope.ADMIN) {
-            refusal = "this needs an admin key";
+            refusal = NEEDS_ADMIN;
         } else if (request instanceof NodeMessage.GetEntryTimes times) {
             reply.accept(proposer.stopwatch().latest(times.stream()));
         } else if (request instanceof NodeMessage.ReadSnapshot read) {
@@ -100,6 +103,8 @@ final class Upkeep {
             refusal = hold(session, hold, reply);
         } else if (request instanceof NodeMessage.Skip skip) {
             refusal = skip(session, skip, reply);
+        } else {
+            throw new NoOtherCase(request);
         }
         if (!refusal.isEmpty()) {
             session.send(new NodeMessage.Rejected(request.call(), refusal));
