@@ -1,6 +1,5 @@
 package io.kestrel.kafka;
 
-import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
@@ -8,6 +7,7 @@ import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Streams;
 import java.time.Duration;
 import java.util.HashMap;
@@ -133,9 +133,10 @@ public final class KafkaBus implements Bus {
         } else if (call instanceof BusCall.Describe) {
             return consumers.describe(stream, timeout);
         } else if (call instanceof BusCall.Recall || call instanceof BusCall.Adopt) {
-            throw new IllegalArgumentException("only the built-in bus takes " + call.getClass().getSimpleName());
+            throw new IllegalArgumentException(
+                    "only the built-in bus takes " + call.getClass().getSimpleName());
         }
-throw new NoOtherCase(call);
+        throw new NoOtherCase(call);
     }
 
     /** A repair or a restore leaves its gap in the middle of a topic. */

@@ -1,10 +1,10 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Terms;
@@ -159,10 +159,10 @@ final class ChangeRows implements Rows {
                     Long.toString(it.resultId()));
         } else if (event instanceof Change.OpeningBalance it) {
             return Map.of("kind", "opening_balance", "account", it.account(), "asset", it.asset(), "units", it.units());
-} else if (event instanceof Change.OpeningEnded) {
-return Map.of("kind", "opening_end");
-}
-throw new NoOtherCase(event);
+        } else if (event instanceof Change.OpeningEnded) {
+            return Map.of("kind", "opening_end");
+        }
+        throw new NoOtherCase(event);
     }
 
     private static Map<String, Object> fieldsOf(Instrument instrument, Terms terms) {

@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
@@ -8,6 +7,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.Worker;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
@@ -145,8 +145,8 @@ final class LedgerPort implements Link.Listener {
             });
         } else if (query instanceof LedgerCall.GetHoldings) {
             send(link, new NodeMessage.Reply(call, Holdings.CODEC.encode(ledger.holdings())));
-} else {
-throw new NoOtherCase(query);
+        } else {
+            throw new NoOtherCase(query);
         }
     }
 

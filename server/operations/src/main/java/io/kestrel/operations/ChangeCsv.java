@@ -1,9 +1,9 @@
 package io.kestrel.operations;
 
-import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import java.util.Locale;
 
 /** A changes stream's messages as CSV. */
@@ -38,10 +38,10 @@ final class ChangeCsv {
             return text("opening_started", label(started.cause()));
         } else if (event instanceof Change.SettledThrough through) {
             return text("settled_through", "results-" + through.matchingGroup() + " ID " + through.resultId());
-} else if (event instanceof Change.OpeningEnded ended) {
-return text("opening_ended", ended.balances() + " balances");
-}
-throw new NoOtherCase(event);
+        } else if (event instanceof Change.OpeningEnded ended) {
+            return text("opening_ended", ended.balances() + " balances");
+        }
+        throw new NoOtherCase(event);
     }
 
     private static String describe(Change.Listed listed) {

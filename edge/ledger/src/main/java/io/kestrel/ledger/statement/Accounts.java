@@ -1,9 +1,9 @@
 package io.kestrel.ledger.statement;
 
-import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Trade;
 import java.math.BigDecimal;
 import java.util.function.Consumer;
@@ -57,9 +57,9 @@ final class Accounts {
     void apply(Change change) {
         Change.Event event = change.event();
         if (event instanceof Change.AssetDefined defined) {
-if (!namesKept) {
-            assets.put(defined.asset().id(), defined.asset());
-}
+            if (!namesKept) {
+                assets.put(defined.asset().id(), defined.asset());
+            }
         } else if (event instanceof Change.Listed listed) {
             listings.put(listed.instrument().id(), listed);
         } else if (event instanceof Change.OpeningBalance balance) {
@@ -67,8 +67,13 @@ if (!namesKept) {
         } else if (event instanceof Change.Transferred moved) {
             var reason = new Entry.Reason(moved.units() < 0 ? Entry.Kind.WITHDRAWAL : Entry.Kind.DEPOSIT, moved.key());
             enter(change.timeMs(), moved.account(), moved.asset(), moved.units(), () -> reason);
-} else if (!(event instanceof Change.Operated || event instanceof Change.Revoked || event instanceof Change.OpeningStarted || event instanceof Change.SettledThrough || event instanceof Change.OpeningEnded)) {
-throw new NoOtherCase(event);        }
+        } else if (!(event instanceof Change.Operated
+                || event instanceof Change.Revoked
+                || event instanceof Change.OpeningStarted
+                || event instanceof Change.SettledThrough
+                || event instanceof Change.OpeningEnded)) {
+            throw new NoOtherCase(event);
+        }
     }
 
     /** Enters the sides that this group holds. */

@@ -1,7 +1,7 @@
 package io.kestrel.lab.tape;
 
-import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import java.io.DataInputStream;
@@ -47,7 +47,7 @@ public final class Tape {
     }
 
     /** Adds a request whose number fits an {@code int}, as it does when an account counts from 1. */
-@EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(of = Request.class, except = "totalBefore")
     public void add(long dueUs, Request request) {
         long[] chunk = chunkForNextRow();
         int at = offset(rows++);
@@ -65,7 +65,7 @@ public final class Tape {
         }
     }
 
-@EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(of = Request.class, except = "totalBefore")
     public Request get(int row, Request into) {
         long[] chunk = chunks[row >> CHUNK_SHIFT];
         int at = offset(row);

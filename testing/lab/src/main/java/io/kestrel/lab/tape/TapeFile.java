@@ -1,10 +1,10 @@
 package io.kestrel.lab.tape;
 
-import io.kestrel.protocol.EveryField;
 import io.kestrel.lab.csv.Column;
 import io.kestrel.lab.csv.TableReader;
 import io.kestrel.lab.csv.TableWriter;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public final class TapeFile {
         }
     }
 
-@EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(of = Request.class, except = "totalBefore")
     public static void write(Tape tape, TableWriter out) throws IOException {
         Request request = new Request();
         long[] row = new long[COLUMNS.size()];
@@ -100,7 +100,7 @@ public final class TapeFile {
     }
 
     /** Cells that the action does not use are ignored. */
-@EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(of = Request.class, except = "totalBefore")
     private void parse() {
         request.action = ACTIONS[(int) row[ACTION] - 1];
         boolean enters = request.entersOrder();
