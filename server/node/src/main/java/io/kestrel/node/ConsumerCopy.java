@@ -1,10 +1,14 @@
 package io.kestrel.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
-import io.kestrel.protocol.ConsumerList.Entry;
+import io.kestrel.protocol.ConsumerList;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.replication.Lag;
@@ -12,27 +16,31 @@ import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Host;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bus leader keeps a copy of its consumers and their cursors in the first order-management group, since no sender would refill
- * those. It confirms a change once the copy has it. A member whose disk may be old first recalls whatever the copy has.
+ * Keeps a bus group's {@link ConsumerList} in step with the one in the first order-management group, since no sender would refill
+ * it. A name changes there first, and the bus adopts the result. A cursor moves on the bus first, and is confirmed once it has been
+ * copied. Whichever side has gone back is given the other's list.
  */
 final class ConsumerCopy {
     private static final long LOOK_NS = 10_000_000;
 
-    /** A restore may have changed the copy. */
+    /** A restore may have changed what order management holds. */
     private static final long RECHECK_NS = 5_000_000_000L;
 
-    private static final long RECALL_NS = 200_000_000;
+    private static final long RETRY_NS = 200_000_000;
     private static final long NONE = -1;
 
+    private record Waiting(Session session, BusCall.Registration change, long endNs, Consumer<BusCall.Cursors> reply) {}
+
+    private final Platform platform;
     private final int busGroup;
     private final boolean active;
     private final ReplicaView replica;
@@ -41,21 +49,25 @@ final class ConsumerCopy {
     private final Proposer proposer;
     private final Supplier<Caller> dial;
     private final HeldReplies replies;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
     private @Nullable Caller oms;
 
     /** What order management is known to hold. */
-    private @Nullable List<Entry> copied;
+    private @Nullable ConsumerList kept;
 
-    /** The streams and names that are registered both here and there. */
-    private Set<List<String>> assured = new HashSet<>();
-    /** An earlier release keeps no copy. */
-    private boolean unsupported;
+    private boolean omsHasVersions;
 
-    /** The last held reply when the cursors were last compared with the copy. They change only with such a reply. */
+    /** The last held reply when the two lists were last the same. Cursors change only with such a reply. */
     private long comparedNumber = NONE;
 
     private boolean recalled;
-    private boolean confirming;
+
+    /** Whether a step waits for the bus's own group. */
+    private boolean busy;
+
+    /** Names and cursors take turns, so that a flood of either holds up neither. */
+    private boolean changeIsNext;
+
     private long lookedNs;
     private long checkedNs;
 
@@ -68,7 +80,8 @@ final class ConsumerCopy {
             Proposer proposer,
             Supplier<Caller> dial,
             HeldReplies replies,
-            long nowNs) {
+            Platform platform) {
+        this.platform = platform;
         this.busGroup = busGroup;
         this.active = active;
         this.replica = lag.replica();
@@ -78,8 +91,8 @@ final class ConsumerCopy {
         this.dial = dial;
         this.replies = replies;
         this.recalled = !mayBeOld;
-        this.lookedNs = nowNs;
-        this.checkedNs = nowNs - RECHECK_NS;
+        this.lookedNs = platform.nanoTime();
+        this.checkedNs = lookedNs - RECHECK_NS;
     }
 
     /** Whether this member is known to have every cursor that was ever confirmed. */
@@ -87,45 +100,42 @@ final class ConsumerCopy {
         return recalled;
     }
 
-    /** What sends the reply to a log's command, as soon as that may be. */
-    Consumer<DirectBuffer> replierOf(Session session, DirectBuffer command, Consumer<DirectBuffer> reply) {
-        if (!active) {
-            return reply;
+    /** Has a caller's command done, and sends the reply as soon as that may be. */
+    void submit(Session session, DirectBuffer command, Consumer<DirectBuffer> send) {
+        BusCall call = active ? BusCall.CODEC.decode(command) : null;
+        if (call == null || isLocal(session, call)) {
+            proposer.propose(new LogCommand.Call(command), applied -> send.accept(requireNonNull(applied.reply())));
+            return;
         }
-        BusCall call = BusCall.CODEC.decode(command);
-        return body -> {
-            BusCall.Cursors answer = BusCall.Cursors.CODEC.decode(body);
-            if (answer.error().isEmpty() && needsCopy(call)) {
-                replies.hold(session, call, answer, sent -> reply.accept(BusCall.Cursors.CODEC.encode(sent)));
-            } else {
-                reply.accept(body);
-            }
-        };
+        Consumer<BusCall.Cursors> reply = answer -> send.accept(BusCall.Cursors.CODEC.encode(answer));
+        if (call instanceof BusCall.Registration change) {
+            waiting.add(new Waiting(session, change, platform.nanoTime() + HeldReplies.LONGEST_NS, reply));
+        } else {
+            log(call, answer -> replies.hold(session, call, answer, reply));
+        }
     }
 
-    /** A reader's {@code open} is a commit of nothing. */
-    private boolean needsCopy(BusCall call) {
-        if (call instanceof BusCall.Commit commit) {
-            return commit.id() > 0 && !BusCall.isReserved(call.consumer()) && !BusHolds.isHold(call.consumer());
+    /** A consumer's {@code open} is a commit of nothing. A reader that has no cursor must make no work for order management. */
+    private boolean isLocal(Session session, BusCall call) {
+        if (BusHolds.isHold(call.consumer())) {
+            return true;
         }
-        List<String> name = List.of(call.stream(), call.consumer());
-        if (call instanceof BusCall.Retire) {
-            assured.remove(name);
-        }
-        return !BusHolds.isHold(call.consumer()) && !assured.contains(name);
+        return call instanceof BusCall.Commit commit
+                ? commit.id() <= 0 || BusCall.isReserved(call.consumer())
+                : session.scope() == Scope.READ && bus().hasAdopted() && !bus().isRegistered(call);
     }
 
     void forget(Session session) {
         replies.forget(session);
+        waiting.removeIf(request -> request.session.equals(session));
     }
 
     /** Nothing that was asked under one lead is acted on under the next. */
     void onLeadChanged() {
         hangUp();
-        copied = null;
-        assured = new HashSet<>();
+        kept = null;
         replies.onLeadChanged();
-        confirming = false;
+        busy = false;
         checkedNs = lookedNs - RECHECK_NS;
     }
 
@@ -138,94 +148,153 @@ final class ConsumerCopy {
         Caller caller = oms == null ? dial.get() : oms;
         oms = caller;
         caller.poll(nowNs);
-        if (nowNs - lookedNs < LOOK_NS) {
+        if (nowNs - lookedNs >= LOOK_NS) {
+            lookedNs = nowNs;
+            replies.poll();
+            failOverdue(nowNs);
+        } else if (waiting.isEmpty()) {
             return;
         }
-        lookedNs = nowNs;
-        replies.poll();
-        if (caller.unanswered() > 0 || confirming) {
+        if (caller.unanswered() > 0 || busy) {
             return;
         }
-        long number = replies.lastNumber();
-        // The rules that keep a copy may have started since the last answer.
-        if ((unsupported && comparedNumber != number)
-                || nowNs - checkedNs >= (recalled && (copied != null || unsupported) ? RECHECK_NS : RECALL_NS)) {
+        ConsumerList theirs = kept;
+        if (nowNs - checkedNs >= (recalled && theirs != null ? RECHECK_NS : RETRY_NS)) {
             checkedNs = nowNs;
-            ask(caller, new OmsCall.GetVenue(), venue -> onVenue(caller, venue, number));
-        } else if (copied != null && comparedNumber != number) {
-            keep(caller);
+            ask(caller, new OmsCall.GetConsumers(busGroup), this::onRead);
+        } else if (theirs != null
+                && (comparedNumber != replies.lastNumber() || !waiting.isEmpty())
+                && hasAppliedEarlierTerms()) {
+            step(caller, theirs);
         }
     }
 
-    private void onVenue(Caller caller, OmsReply reply, long number) {
-        if (reply instanceof OmsReply.Venue venue) {
-            unsupported = venue.rulesVersion() < BusCall.Recall.RULES;
-            recalled |= unsupported;
-            if (unsupported) {
-                comparedNumber = number;
-                replies.releaseThrough(number);
-            } else {
-                ask(caller, new OmsCall.GetConsumers(busGroup), this::onCopy);
-            }
+    private void failOverdue(long nowNs) {
+        while (!waiting.isEmpty() && nowNs - waiting.getFirst().endNs >= 0) {
+            waiting.remove().reply.accept(BusCall.Cursors.failed(
+                    "oms-1 keeps the consumers' names, and does not answer. This may yet take effect, and is safe to repeat"));
         }
     }
 
-    /** A follower proposes nothing, and looks again. */
-    private void onCopy(OmsReply reply) {
-        if (!(reply instanceof OmsReply.Consumers copy) || !(recalled || hasAppliedEarlierTerms())) {
-            return;
-        }
-        List<BusCall> missed = recalled ? List.of() : ((BusMachine) host.machine()).missedUnderRules4(copy.list());
-        if (missed.isEmpty()) {
-            recalled = true;
-            copied = copy.list().entries();
+    private void onRead(OmsReply reply) {
+        if (reply instanceof OmsReply.Consumers read) {
+            kept = read.list();
+            omsHasVersions = read.hasVersions();
             comparedNumber = NONE;
         }
-        for (BusCall call : missed) {
-            proposer.propose(
-                    new LogCommand.Call(BusCall.CODEC.encode(call)),
-                    applied -> recalled |= call.equals(missed.get(missed.size() - 1)));
-        }
     }
 
-    /** Until then the log may hold a registration whose retirement only the copy has. */
+    /** Until then the log may hold a registration whose retirement only order management has. */
     private boolean hasAppliedEarlierTerms() {
         return replica.hasLeader() && lag.hasApplied(0);
     }
 
-    /** A leader that has been deposed must not overwrite its successor's copy. */
-    private void keep(Caller caller) {
-        List<Entry> own = ((BusMachine) host.machine()).list().entries();
+    private void step(Caller caller, ConsumerList theirs) {
+        ConsumerList own = bus().list();
         long number = replies.lastNumber();
-        comparedNumber = number;
-        if (own.equals(copied)) {
-            onCopied(own, number);
+        if (catchUp(own, theirs)) {
             return;
         }
-        confirming = true;
+        recalled = true;
+        if (!replica.isLeading() || (own.version() > 0 && !omsHasVersions)) {
+            // A group that was restored from an earlier release's backup has yet to start its rules.
+            kept = null;
+        } else if (own.version() == 0 && omsHasVersions && mayAdopt()) {
+            keep(caller, own.first(platform.epochMillis()), theirs, () -> {});
+        } else if (changeIsNext && !waiting.isEmpty()) {
+            changeIsNext = false;
+            change(caller, waiting.getFirst(), own, theirs);
+        } else if (own.equals(theirs)) {
+            onCopied(number);
+        } else {
+            keep(caller, own, theirs, () -> onCopied(number));
+        }
+    }
+
+    /** Returns whether the bus lacks something. A follower logs nothing, and looks again. */
+    private boolean catchUp(ConsumerList own, ConsumerList theirs) {
+        List<BusCall> missed;
+        if (own.version() > 0 || theirs.version() > 0) {
+            missed = theirs.isAheadOf(own) ? List.of(new BusCall.Adopt("", theirs)) : List.of();
+        } else {
+            missed = recalled ? List.of() : bus().missedUnderRules4(theirs);
+        }
+        if (missed.isEmpty()) {
+            return false;
+        }
+        if (replica.isLeading() && (theirs.version() == 0 || mayAdopt())) {
+            missed.subList(0, missed.size() - 1).forEach(call -> log(call, answer -> {}));
+            logAndWait(missed.get(missed.size() - 1), answer -> recalled = true);
+        } else {
+            kept = null;
+        }
+        return true;
+    }
+
+    private void change(Caller caller, Waiting request, ConsumerList own, ConsumerList theirs) {
+        BusCall.Registration change = request.change;
+        Consumer<BusCall.Cursors> done = answer -> {
+            if (waiting.remove(request)) {
+                replies.hold(request.session, change, answer, request.reply);
+            }
+        };
+        if (own.version() == 0) {
+            logAndWait(change, done);
+            return;
+        }
+        String objection = bus().objection(change);
+        if (!objection.isEmpty()) {
+            done.accept(BusCall.Cursors.failed(objection));
+            return;
+        }
+        // No count would do as the number, since both groups can be taken back.
+        ConsumerList next = own.after(change, platform.random().nextLong(1, Long.MAX_VALUE), platform.epochMillis());
+        keep(caller, next, theirs, () -> logAndWait(new BusCall.Adopt(change.stream(), next), done));
+    }
+
+    /** A list without a version has no condition, so a leader that has been deposed must send none. */
+    private void keep(Caller caller, ConsumerList list, ConsumerList replaced, Runnable then) {
+        busy = true;
         proposer.confirm(() -> {
-            confirming = false;
-            copied = null;
-            ask(
-                    caller,
-                    new OmsCall.KeepConsumers(busGroup, new io.kestrel.protocol.ConsumerList(own, 0, 0), 0),
-                    reply -> {
-                        if (reply instanceof OmsReply.Done) {
-                            onCopied(own, number);
-                        }
-                    });
+            busy = false;
+            kept = null;
+            ask(caller, new OmsCall.KeepConsumers(busGroup, list, replaced.version()), reply -> {
+                if (reply instanceof OmsReply.Done) {
+                    kept = list;
+                    comparedNumber = NONE;
+                    then.run();
+                }
+            });
         });
     }
 
-    private void onCopied(List<Entry> own, long number) {
-        copied = own;
-        if (number == replies.lastNumber()) {
-            assured = new HashSet<>(own.stream()
-                    .filter(entry -> !entry.retired())
-                    .map(entry -> List.of(entry.stream(), entry.name()))
-                    .toList());
-        }
+    private void onCopied(long number) {
+        comparedNumber = number;
+        changeIsNext = true;
         replies.releaseThrough(number);
+    }
+
+    private void logAndWait(BusCall call, Consumer<BusCall.Cursors> then) {
+        busy = true;
+        log(call, answer -> {
+            busy = false;
+            comparedNumber = NONE;
+            then.accept(answer);
+        });
+    }
+
+    private void log(BusCall call, Consumer<BusCall.Cursors> then) {
+        proposer.propose(
+                new LogCommand.Call(BusCall.CODEC.encode(call)),
+                applied -> then.accept(BusCall.Cursors.CODEC.decode(requireNonNull(applied.reply()))));
+    }
+
+    private boolean mayAdopt() {
+        return bus().rules().started() >= ConsumerList.RULES;
+    }
+
+    private BusMachine bus() {
+        return (BusMachine) host.machine();
     }
 
     void hangUp() {

@@ -184,7 +184,7 @@ final class NewBus {
         return !setUp;
     }
 
-    static Stream<BusCall.Cursor> cursorsOf(Machine bus, String stream) {
+    private static Stream<BusCall.Cursor> cursorsOf(Machine bus, String stream) {
         return BusCall.Cursors.CODEC
                 .decode(bus.onQuery(BusCall.CODEC.encode(new BusCall.Describe(stream))))
                 .consumers()

@@ -178,12 +178,11 @@ final class Requests {
             }));
         } else {
             DirectBuffer command = machine.entryFor(session.link.identity(), call.body());
-            Consumer<DirectBuffer> replier = consumers.replierOf(session, command, answer -> {
+            session.charge(bytes);
+            consumers.submit(session, command, answer -> {
                 session.onAnswered(bytes);
                 reply(session, number, answer);
             });
-            session.charge(bytes);
-            proposer.propose(new LogCommand.Call(command), applied -> replier.accept(requireNonNull(applied.reply())));
         }
     }
 
