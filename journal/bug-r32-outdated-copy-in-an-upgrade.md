@@ -10,7 +10,9 @@ The same model showed worse: if the name had been registered again, its new hold
 
 **Fix, in part.** Until the bus has started rules 4, the copy has names and no cursors. A tail that is lost meanwhile moves cursors back, as it did in 0.3.0.
 
-**Open.** The retirement is still undone, and the name holds the trim until it is retired again. Under the older rules, a bus that has retired a name and one that has lost its registration have the same state.
-Copying nothing until then would close this, but a lost tail would then forget a consumer and trim what it has not read, which is worse.
+**Since rules 5.** Nodes of 0.3.0 are refused, and `oms-1` [takes over the names](consumer-names.md) only once every member of the bus knows those rules. So no leader can leave a list outdated any more.
 
-**Tests.** `ConsumerListTest`, whose second case is expected to fail.
+**What is left** is a copy that is outdated already: a cluster that was stopped halfway from 0.3.0 to 0.4.0, after such a retirement, and is then rebooted into a later release. The name holds the trim until it is retired again. Under the older rules, a bus that has retired a name and one that has lost its registration have the same state.
+Ignoring such a copy would close this, but a lost tail would then forget a consumer and trim what it has not read, which is worse.
+
+**Tests.** `ConsumerListTest`, whose last case is expected to fail.

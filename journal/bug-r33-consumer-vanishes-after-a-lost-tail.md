@@ -1,11 +1,23 @@
 # R33: a consumer vanished after the bus had lost its tail
 
-Found by a model's checker of clients' records, at f8c14fb, with five replicas under random faults at a load average of 200 to 400. Seen once. **Open.** No fix has been tried, and it has no test.
+Found by a model's checker of clients' records, at f8c14fb, with five replicas under random faults at a load average of 200 to 400. Another model made it repeat, 3 times of 3, by slowing the bus's commits.
 
 **How it showed.** A name was retired and registered again, and 1.3 s later every member of the bus lost the tail that had both steps. After the restart the name was registered, and a commit of ID 12,147
-was confirmed. The next look, which took 2 s, found no such consumer, though nobody had retired it. From then on nothing held the trim for it. The 51 other promises that the run checked held.
+was confirmed. The next look, which took 2 s, found no such consumer, though nobody had retired it. From then on nothing held the trim for it.
 
-**Suspected cause,** from reading only. To catch up with the copy in `oms-1`, `ConsumerCopy` proposes a `Retire` and then a `Recall`. It proposes both again every 200 ms until they are applied, and that `Retire` does not say
-which registration it ends. So a repeat would end the recalled one, and a change of leader could drop the `Recall` that follows.
+**Cause.** To catch up with the copy in `oms-1`, the leader proposed a `Retire` and a `Recall`, and both again if their commit took over 200 ms. The second `Retire` listed the *new* registration as ended,
+and the second `Recall` revived it. It was now both ended and living, on the bus and in the copy. The next leader in doubt retired it, and would not recall an ended one.
+So the damage was stored, and could fire at a reboot much later, on intact disks.
 
-**What could close it.** One command that replaces a named registration, or no second proposal while one is under way.
+**Wrong guess.** That a change of leader had dropped the `Recall`. Nothing need be dropped, and the remedies that followed from that guess would have mended no damaged cluster.
+
+**Fix.**
+
+- From rules 5 [`oms-1` owns the names](consumer-names.md), and the bus catches up by one entry that is safe to repeat.
+- Until then a leader has one recall under way at a time, and takes a registration that is both ended and living as living.
+- The first list with a version is made of the living names alone, which ends the damage.
+
+A leader that still runs 0.4.0 can fire it during the upgrade. A name that has already vanished cannot be told from one that was retired, and must be registered again.
+
+**Tests.** In `ConsumerNamesTest`, `aReusedNameOutlastsALostTail...` (seed 1) and `whatWasConfirmedStands...` (seed 3) both lost a consumer at 495e132d, before the fix.
+`ConsumerListTest.aRegistrationThatWasStoredAsBothEndedAndLivingLives` has the stored damage, and fails if the retirement is believed.
