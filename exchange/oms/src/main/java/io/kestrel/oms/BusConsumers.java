@@ -30,10 +30,6 @@ final class BusConsumers {
                 .orElse(ConsumerList.NONE);
     }
 
-    void keep(OmsCall.KeepConsumers call) {
-        var unused = keep(call, false);
-    }
-
     OmsReply keep(OmsCall.KeepConsumers call, boolean hasVersions) {
         ConsumerList before = of(call.busGroup());
         if (hasVersions && before.version() != call.replaces()) {

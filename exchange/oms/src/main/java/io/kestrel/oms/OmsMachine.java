@@ -254,7 +254,7 @@ public final class OmsMachine implements Machine {
         } else if (call instanceof OmsCall.Tick tick && state.venue.hasRules4()) {
             sessions.onTick(tick);
         } else if (call instanceof OmsCall.KeepConsumers keep && state.venue.hasRules4()) {
-            state.busConsumers.keep(keep);
+            reply = state.busConsumers.keep(keep, state.venue.hasRules5());
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         }

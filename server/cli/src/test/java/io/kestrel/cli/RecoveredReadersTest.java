@@ -88,10 +88,41 @@ class RecoveredReadersTest {
                 "the trim", status -> status.stream(CHANGES).orElseThrow().trimmedId() == committedId);
 
         disks.rebuild(BUS);
-        local.ok("register" + RISK);
-        assertThat(local.ok("repair-bus")).anyMatch(line -> line.startsWith("risk has no commit of changes-1"));
+        local.ok("register-consumer --stream changes-1 late");
+        assertThat(local.ok("repair-bus"))
+                .anyMatch(line -> line.startsWith("late has no commit of changes-1"))
+                .noneMatch(line -> line.startsWith("risk has no commit"));
         local.run(asFormer).failedWith(1, "revoked");
-        assertThatThrownBy(() -> readAndCommit(0)).isInstanceOf(RangeUnavailableException.class);
+        try (Cluster cluster = local.open();
+                var late = StreamConsumer.open(cluster.bus(), CHANGES, "late")) {
+            assertThatThrownBy(() -> late.poll(TestCluster.PATIENCE)).isInstanceOf(RangeUnavailableException.class);
+        }
+        deposit("later");
+        readAndCommit(committedId);
+    }
+
+    @Test
+    void aRestoreUndoesNoChangeOfNamesAndLetsNoFormerHolderCommit() throws IOException {
+        local.ok("up");
+        local.ok("register-consumer --stream changes-1 gone");
+        try (Cluster cluster = local.open();
+                var former = StreamConsumer.open(cluster.bus(), CHANGES, "risk")) {
+            deposit("read");
+            long readId = former.poll(TestCluster.PATIENCE).get(0).id();
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("retire" + RISK);
+            local.ok("register" + RISK);
+            local.ok("retire-consumer --stream changes-1 gone");
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            local.ok("up");
+
+            disks.rebuild(BUS);
+            local.ok("repair-bus");
+
+            assertThat(consumersOf(CHANGES)).contains("risk").doesNotContain("gone");
+            assertThatThrownBy(() -> former.commit(readId)).hasMessageContaining("since this consumer was opened");
+        }
     }
 
     @Test
@@ -191,18 +222,16 @@ class RecoveredReadersTest {
     }
 
     @Test
-    void aRetirementThatOrderManagementMissedOutlastsARebootOfTheBus() throws IOException {
+    void aRetirementThatOrderManagementHasLostOutlastsARebootOfTheBus() throws IOException {
         setMarginMs(3_600_000);
         local.ok("up");
         local.ok("register" + RISK);
-        local.ok("stop " + OMS);
-        setMarginMs(100);
-        local.ok("stop " + BUS);
-        local.ok("start " + BUS);
+        Path older = disks.copyOf(OMS);
         local.ok("retire" + RISK);
+        local.ok("stop " + OMS);
 
         disks.goBackUnnoticed(BUS, disks.copyOfStopped(BUS));
-        local.ok("start " + OMS);
+        disks.force(OMS, older);
 
         assertThat(consumersOf(CHANGES)).doesNotContain("risk");
     }
@@ -303,20 +332,22 @@ class RecoveredReadersTest {
     }
 
     @Test
-    void aRegistrationIsConfirmedOnceOrderManagementHasItOrTheMarginHasPassed() throws IOException {
-        setMarginMs(3_600_000);
+    void noNameChangesWhileOrderManagementIsAwayButAnAdminKeyStillOpensOne() throws IOException {
         local.ok("up");
-        local.ok("stop " + OMS);
-        try (Cluster cluster = local.open()) {
-            assertThatThrownBy(() -> cluster.bus().call(new BusCall.Register(CHANGES, "risk"), Duration.ofSeconds(2)))
-                    .isInstanceOf(KestrelException.class);
-        }
-
-        setMarginMs(100);
-        local.ok("stop " + BUS);
-        local.ok("start " + BUS);
-
         local.ok("register" + RISK);
+        local.ok("verify");
+        deposit("unread");
+        local.ok("verify");
+        local.ok("stop " + OMS);
+
+        local.run("retire" + RISK).failedWith(1, "oms-1 keeps the consumers' names");
+        try (Cluster cluster = local.open();
+                var consumer = StreamConsumer.open(cluster.bus(), CHANGES, "risk")) {
+            assertThatThrownBy(() -> cluster.bus().call(new BusCall.Register(CHANGES, "late"), Duration.ofSeconds(2)))
+                    .isInstanceOf(KestrelException.class);
+            consumer.commit(consumer.poll(TestCluster.PATIENCE).get(0).id());
+        }
+        assertThat(consumersOf(CHANGES)).contains("risk").doesNotContain("late");
     }
 
     @Test
