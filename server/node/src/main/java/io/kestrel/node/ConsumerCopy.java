@@ -110,6 +110,10 @@ final class ConsumerCopy {
         Consumer<BusCall.Cursors> reply = answer -> send.accept(BusCall.Cursors.CODEC.encode(answer));
         if (call instanceof BusCall.Registration change) {
             waiting.add(new Waiting(session, change, platform.nanoTime() + HeldReplies.LONGEST_NS, reply));
+            if (!omsHasVersions) {
+                // Its rules may have started since the last answer.
+                checkedNs = lookedNs - RECHECK_NS;
+            }
         } else {
             log(call, answer -> replies.hold(session, call, answer, reply));
         }
