@@ -35,5 +35,7 @@ first version must not be made from a list that has lost its tail. So `Lives.mis
 Simulated and warm-up venues, which have no setup, also stay without a version; `ConsumerNamesTest` simulates nodes that have one.
 
 **Wrong first.** The first loop changed a name only once every cursor was copied, which a steady stream of commits would put off for ever. They now take turns.
+The first list gave the cluster's own consumers cursor 0, and the bus listed them with none, so an upgraded bus adopted it for ever; `UpgradeTest` showed that.
+And a new cluster's first name got number 0, because the bus went by an answer from just before `oms-1` started its rules, as in R31.
 
 **Cost.** Registering and retiring fail while `oms-1` has no leader. A group of the bus has at most 4,096 consumers, so that its list fits in one call. An order's path is unchanged.

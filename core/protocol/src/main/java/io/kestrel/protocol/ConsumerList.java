@@ -96,7 +96,8 @@ public record ConsumerList(
 
     /** The first version, of a list that has none. */
     public ConsumerList first(long nowMs) {
-        return new ConsumerList(entries.stream().filter(entry -> !entry.retired).toList(), nextVersion(nowMs), 0);
+        return new ConsumerList(entries.stream().filter(entry -> !entry.retired).toList(), nextVersion(nowMs), 0)
+                .withCursors(entry -> BusCall.isReserved(entry.name) ? AT_THE_TRIM : entry.committedId);
     }
 
     /** The time puts it above any versions that were lost, and that a backup may bring back. */

@@ -175,8 +175,11 @@ final class ConsumerCopy {
 
     private void failOverdue(long nowNs) {
         while (!waiting.isEmpty() && nowNs - waiting.getFirst().endNs >= 0) {
-            waiting.remove().reply.accept(BusCall.Cursors.failed(
-                    "oms-1 keeps the consumers' names, and does not answer. This may yet take effect, and is safe to repeat"));
+            waiting.remove()
+                    .reply
+                    .accept(
+                            BusCall.Cursors.failed(
+                                    "oms-1 keeps the consumers' names, and does not answer. This may yet take effect, and is safe to repeat"));
         }
     }
 

@@ -202,7 +202,8 @@ public final class Node {
                 proposer,
                 () -> new Caller(platform, config.members("oms-1"), key),
                 new HeldReplies(
-                        platform, TimeUnit.MILLISECONDS.toNanos(config.tuning().trimMarginMs())), platform);
+                        platform, TimeUnit.MILLISECONDS.toNanos(config.tuning().trimMarginMs())),
+                platform);
     }
 
     /** How many bytes the log has ever taken, or nothing unless this node leads. Only differences mean anything. */

@@ -1,7 +1,5 @@
 package io.kestrel.node;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;

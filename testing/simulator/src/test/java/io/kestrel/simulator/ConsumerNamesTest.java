@@ -3,34 +3,15 @@ package io.kestrel.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Random;
-import java.util.Map;
-import io.kestrel.client.Caller;
-import io.kestrel.client.RevokedKeys;
-import io.kestrel.config.ClusterConfig;
-import io.kestrel.config.NodeConfig;
-import io.kestrel.node.Node;
-import io.kestrel.platform.Address;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Key;
-import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.BusHolds;
-import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
-import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The bus's consumers when the bus, or order management, goes back. */
@@ -87,7 +68,9 @@ class ConsumerNamesTest {
             loseTheTail.run();
             nodes.world.runFor(5 * World.SECONDS);
             nodes.hosts("bus-1").forEach(host -> host.disk().setStuck(true));
-nodes.world.after(900 * World.MILLIS, () -> nodes.hosts("bus-1").forEach(host -> host.disk().setStuck(false)));
+            nodes.world.after(
+                    900 * World.MILLIS,
+                    () -> nodes.hosts("bus-1").forEach(host -> host.disk().setStuck(false)));
             nodes.hosts("oms-1").forEach(Host::resume);
             nodes.world.runFor(3 * World.SECONDS);
             nodes.rollbackOf("bus").run();
@@ -116,7 +99,8 @@ nodes.world.after(900 * World.MILLIS, () -> nodes.hosts("bus-1").forEach(host ->
             SetUpNodes nodes = new SetUpNodes(seed).endHolds();
             Map<String, Map<String, Long>> confirmed = Map.of("trades-1", new TreeMap<>(), "trades-2", new TreeMap<>());
             for (int round = 0; round < 6; round++) {
-                Runnable rollback = nodes.rollbackOf(List.of("bus", "bus-1", "oms-1").get(random.nextInt(3)));
+                Runnable rollback =
+                        nodes.rollbackOf(List.of("bus", "bus-1", "oms-1").get(random.nextInt(3)));
                 for (int step = 0; step < 8; step++) {
                     String stream = "trades-" + (1 + random.nextInt(2));
                     changeDuringACrash(nodes, random, stream, requireNonNull(confirmed.get(stream)));
@@ -126,7 +110,9 @@ nodes.world.after(900 * World.MILLIS, () -> nodes.hosts("bus-1").forEach(host ->
 
                 for (String stream : List.of("trades-1", "trades-2")) {
                     BusCall.Cursors held = nodes.call(new BusCall.Describe(stream));
-                    assertThat(held.consumers().stream().map(BusCall.Cursor::consumer).collect(Collectors.toMap(name -> name, held::registrationOf)))
+                    assertThat(held.consumers().stream()
+                                    .map(BusCall.Cursor::consumer)
+                                    .collect(Collectors.toMap(name -> name, held::registrationOf)))
                             .as("seed %d, round %d", seed, round)
                             .isEqualTo(confirmed.get(stream));
                 }

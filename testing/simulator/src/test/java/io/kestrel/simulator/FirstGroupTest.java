@@ -5,30 +5,12 @@ import static io.kestrel.simulator.SetUpNodes.keyOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.Caller;
 import io.kestrel.client.RevokedKeys;
-import io.kestrel.config.ClusterConfig;
-import io.kestrel.config.NodeConfig;
-import io.kestrel.node.Node;
-import io.kestrel.platform.Address;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
-import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.BusHolds;
-import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
-import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What other processes learn from the first order-management group when they start. */

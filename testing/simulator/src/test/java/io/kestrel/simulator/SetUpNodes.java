@@ -1,12 +1,8 @@
 package io.kestrel.simulator;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Streams;
-import java.util.concurrent.CompletableFuture;
 import io.kestrel.client.Caller;
-import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.node.Node;
@@ -17,19 +13,19 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
+import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 
 /** Replicas as an operator runs them, whose bus depends on the first order-management group. */
 final class SetUpNodes {
@@ -63,13 +59,13 @@ final class SetUpNodes {
             Node.format(CONFIG, name, host.disk().root(), host.scratchpad());
         }
         world.addHost("client", (platform, disk, pad) -> {
-client = platform;
-List.of("bus-1", "bus-2").forEach(bus -> buses.add(new Caller(platform, CONFIG.members(bus), ADMIN)));
-platform.add(nowNs -> {
-buses.forEach(bus -> bus.poll(nowNs));
-return false;
-});
-});
+            client = platform;
+            List.of("bus-1", "bus-2").forEach(bus -> buses.add(new Caller(platform, CONFIG.members(bus), ADMIN)));
+            platform.add(nowNs -> {
+                buses.forEach(bus -> bus.poll(nowNs));
+                return false;
+            });
+        });
         world.hosts().forEach(Host::start);
         world.runFor(3 * World.SECONDS);
     }
@@ -95,7 +91,8 @@ return false;
     /** Returns what puts these hosts back on their disks of now. */
     Runnable rollbackOf(String prefix) {
         List<Host> hosts = hosts(prefix);
-        List<SimDisk.Backup> disks = hosts.stream().map(host -> host.disk().backup()).toList();
+        List<SimDisk.Backup> disks =
+                hosts.stream().map(host -> host.disk().backup()).toList();
         return () -> {
             hosts.forEach(Host::cutPower);
             hosts.forEach(host -> host.disk().restore(disks.get(hosts.indexOf(host)), "without its tail"));
@@ -109,13 +106,17 @@ return false;
 
     BusCall.Cursors call(BusCall call) {
         CompletableFuture<BusCall.Cursors> answer = send(call);
-        assertThat(world.runUntil(answer::isDone, 30 * World.SECONDS)).as("%s", call).isTrue();
+        assertThat(world.runUntil(answer::isDone, 30 * World.SECONDS))
+                .as("%s", call)
+                .isTrue();
         assertThat(answer.join().error()).isEmpty();
         return answer.join();
     }
 
     CompletableFuture<BusCall.Cursors> send(BusCall call) {
-        BusCall sent = call instanceof BusCall.Registration change ? change.after(call(new BusCall.Describe(call.stream()))) : call;
+        BusCall sent = call instanceof BusCall.Registration change
+                ? change.after(call(new BusCall.Describe(call.stream())))
+                : call;
         CompletableFuture<BusCall.Cursors> answer = new CompletableFuture<>();
         Caller bus = buses.get(Streams.source(CONFIG.busOf(call.stream())) - 1);
         bus.call(call instanceof BusCall.Describe, BusCall.CODEC.encode(sent), new Caller.Answer() {

@@ -81,6 +81,20 @@ class ConsumerListTest {
         assertThat(bus.describe()).isEqualTo(before);
     }
 
+    @Test
+    void aBusLacksNothingOfTheFirstListOnceItHasAdoptedIt() {
+        Bus bus = new Bus(4);
+        bus.change(new BusCall.Register(STREAM, "ledger-1"));
+        bus.apply(new BusCall.Commit(STREAM, "ledger-1", 5));
+        bus.machine.startRules(5, 0);
+        ConsumerList first = bus.machine.list().first(1);
+
+        bus.catchUp(first);
+
+        assertThat(first.isAheadOf(bus.machine.list())).isFalse();
+        assertThat(bus.cursors()).containsExactly(new Cursor("ledger-1", 5), new Cursor("risk", 8));
+    }
+
     /** The entries and the copy are those of a leader of 0.4.0 that recalled twice. */
     @Test
     void aRegistrationThatWasStoredAsBothEndedAndLivingLives() {
