@@ -20,9 +20,13 @@ public final class Copies implements RecordSource {
         List<String> failures = new ArrayList<>();
         List<Gap> gaps = new ArrayList<>();
         long lastId = 0;
+        int silent = 0;
         for (RecordSource source : sources) {
             try {
                 Piece piece = source.read(stream, afterId);
+                if (!piece.unanswered().isEmpty()) {
+                    failures.add(piece.unanswered());
+                }
                 if (piece instanceof Piece.Missing missing) {
                     gaps.add(missing.gap());
                 } else if (piece instanceof Piece.End end) {
@@ -34,9 +38,10 @@ public final class Copies implements RecordSource {
                 }
             } catch (KestrelException e) {
                 failures.add(e.getMessage());
+                silent++;
             }
         }
-        if (!failures.isEmpty() && failures.size() == sources.size()) {
+        if (silent > 0 && silent == sources.size()) {
             throw new KestrelException("no ledger can supply " + stream + ": " + String.join("; ", failures));
         }
         return gaps.isEmpty()

@@ -30,10 +30,21 @@ abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
                 + PostgresDatabase.PREFIX);
     }
 
-    /** A connection on which each transaction must be committed, and is then durable. */
+    /** A connection on which each transaction must be committed. */
     abstract Connection connect() throws SQLException;
 
+    /** Comes first in each transaction, which is then durable once it is committed. */
+    void begin(Connection connection) throws SQLException {}
+
+    /** Comes before the first write of a transaction that has read. */
+    void beforeWriting(Connection connection) throws SQLException {}
+
+    /** Clears away the cause of an error, where it can, before the connection is closed. */
+    abstract void onFailure(Connection connection, SQLException error) throws SQLException;
+
     abstract Schema schema();
+
+    abstract BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException;
 
     /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. */
     abstract String server(Connection connection) throws SQLException;

@@ -7,6 +7,7 @@ import io.kestrel.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,9 +21,11 @@ import java.util.stream.Stream;
 final class Leftovers implements RecordSource {
     private final List<Path> places;
     private final List<Path> inUse;
+    private final String name;
     private final String cluster;
 
     Leftovers(NodeConfig ledger, String cluster) {
+        this.name = ledger.name();
         this.cluster = cluster;
         inUse = Database.of(ledger) instanceof SqliteDatabase sqlite ? List.of(sqlite.file()) : List.of();
         places = Stream.concat(Stream.of(SqliteDatabase.defaultFile(ledger)), inUse.stream())
@@ -34,7 +37,7 @@ final class Leftovers implements RecordSource {
         return !files().isEmpty();
     }
 
-    /** A file that cannot be read has nothing. Waiting would not mend it, and it is tried again for each gap. */
+    /** A file that cannot be read may have anything, like a ledger that does not answer. */
     @Override
     public Piece read(String stream, long afterId) {
         return new Copies(files().stream().map(this::sourceOf).toList()).read(stream, afterId);
@@ -51,8 +54,11 @@ final class Leftovers implements RecordSource {
         return (stream, afterId) -> {
             try (Tables tables = new Tables(SqliteDatabase.leftOver(file), cluster)) {
                 return tables.in(stream, posted -> posted.read(afterId));
-            } catch (SQLException unreadable) {
-                return new Piece.End(0, "");
+            } catch (SQLException e) {
+                return new Piece.End(
+                        0,
+                        name + "'s old file " + file + " cannot be read (" + Database.explain(e)
+                                + "); repair it, or move it away to go on without its rows");
             }
         };
     }
@@ -62,14 +68,23 @@ final class Leftovers implements RecordSource {
         files.removeAll(inUse);
         for (Path place : places) {
             Path parent = requireNonNull(place.getParent());
-            if (Files.isDirectory(parent)) {
+            if (mayExist(parent)) {
                 try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, SqliteDatabase.SET_ASIDE + "*")) {
-                    folders.forEach(folder -> files.add(folder.resolve(place.getFileName())));
+                    for (Path folder : folders) {
+                        if (!Files.isRegularFile(folder)) {
+                            files.add(folder.resolve(place.getFileName()));
+                        }
+                    }
                 } catch (IOException e) {
                     throw new KestrelException("cannot list " + parent + ": " + e, e);
                 }
             }
         }
-        return files.stream().filter(Files::isRegularFile).toList();
+        return files.stream().filter(Leftovers::mayExist).toList();
+    }
+
+    /** A folder that cannot be searched, or a link that leads nowhere, does not show that nothing is there. */
+    private static boolean mayExist(Path path) {
+        return !Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
     }
 }

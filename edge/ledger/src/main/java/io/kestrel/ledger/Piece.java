@@ -9,7 +9,7 @@ import io.kestrel.protocol.Tag;
 public sealed interface Piece {
     Codec<Piece> CODEC = Codec.of(Piece.class);
 
-    /** Why some ledgers could not be asked for what this lacks, or empty. */
+    /** Why some ledgers, or their old files, could not be asked for what this lacks, or empty. */
     default String unanswered() {
         return "";
     }

@@ -41,7 +41,7 @@ final class PostedStream {
         boolean trades = table.equals("trades");
         String prefix = trades ? "" : "change_";
         cursors = prefix + "cursors";
-        rows = trades ? new TradeRows(connection, omsGroup) : new ChangeRows(connection, omsGroup);
+        rows = trades ? new TradeRows(connection, database, omsGroup) : new ChangeRows(connection, omsGroup);
         marks = new Marks(connection, prefix + "marks", omsGroup);
         gaps = new Gaps(connection, prefix + "gaps", omsGroup);
     }
@@ -56,8 +56,7 @@ final class PostedStream {
                 "SELECT format FROM " + posted.cursors + " WHERE oms_group = ?",
                 row -> row.getInt(1),
                 posted.omsGroup);
-        // SQLite waits for another writer only if the transaction has not yet read.
-        connection.commit();
+        database.beforeWriting(connection);
         if (format.isEmpty()) {
             Sql.update(
                     connection,
@@ -212,7 +211,7 @@ final class PostedStream {
             from = gap.to();
         }
         found.addAll(marksBetween(from, cursor()));
-        connection.commit();
+        database.beforeWriting(connection);
         for (Position mark : found) {
             marks.add(mark);
         }

@@ -6,13 +6,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** A database on a PostgreSQL server. */
+/**
+ * A database on a PostgreSQL server. A pooler may give each transaction another session, or even another server, so
+ * nothing is left in one.
+ */
 final class PostgresDatabase extends Database {
     static final String PREFIX = "jdbc:postgresql:";
 
     private static final int QUERY_TIMEOUT_MS = 60_000;
 
-    private static final String LOGIN_TIMEOUT_S = "5";
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
+
+    private static final Map<String, String> DRIVER_DEFAULTS = Map.of(
+            // Otherwise the driver takes the first host that answers, although a standby can post nothing.
+            "targetServerType", "primary",
+            // In seconds, for the login at a frozen host, whose kernel still takes the connection.
+            "socketTimeout", "5",
+            // A statement that is prepared on the server belongs to one session.
+            "prepareThreshold", "0");
+
+    /**
+     * Stricter isolation would make the posters of different streams fail each other. The timeouts free a cursor's row
+     * from a frozen ledger, so that a second one can carry on.
+     */
+    private static final String BEGIN = """
+            SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+            SET LOCAL synchronous_commit = on;
+            SET LOCAL idle_in_transaction_session_timeout = '10s';
+            SET LOCAL lock_timeout = '5s'""";
 
     /** SQL_ASCII stores any bytes as they come. */
     private static final List<String> ENCODINGS = List.of("UTF8", "SQL_ASCII");
@@ -54,24 +75,36 @@ final class PostgresDatabase extends Database {
                     "jdbc_url must look like " + PREFIX + "//HOST[:PORT][,HOST...]/DATABASE?user=NAME&...,"
                             + " with a % only before two hex digits. It is not shown, as it may hold a password");
         }
-        // Otherwise the driver takes the first host that answers, although a standby can post nothing.
-        // The timeout is for a frozen host, whose kernel still takes the connection.
-        Connection connection = open(url, Map.of("targetServerType", "primary", "socketTimeout", LOGIN_TIMEOUT_S));
+        Connection connection = open(url, DRIVER_DEFAULTS);
         try {
             connection.setNetworkTimeout(Runnable::run, QUERY_TIMEOUT_MS);
             requireUnicode(connection);
-            configure(
-                    connection,
-                    "SET synchronous_commit = on",
-                    // This frees the cursor's row from a frozen ledger, so that a second one can carry on.
-                    "SET idle_in_transaction_session_timeout = '10s'",
-                    // After any failure the ledger connects again, and so comes to the next statement.
-                    "SET lock_timeout = '5s'",
-                    END_SILENT_LEDGERS);
+            connection.setAutoCommit(false);
             return connection;
         } catch (SQLException e) {
             connection.close();
             throw e;
+        }
+    }
+
+    @Override
+    void begin(Connection connection) throws SQLException {
+        Sql.update(connection, BEGIN);
+    }
+
+    /** Only this needs more than the rights to the ledger's tables, so it waits until a lock is in the way. */
+    @Override
+    void onFailure(Connection connection, SQLException error) throws SQLException {
+        if (LOCK_NOT_AVAILABLE.equals(error.getSQLState())) {
+            try {
+                connection.rollback();
+                Sql.list(connection, END_SILENT_LEDGERS, row -> row.getBoolean(1));
+            } catch (SQLException e) {
+                throw new SQLException(
+                        "another session holds a lock on the ledger's tables, and the ledger cannot end it: "
+                                + e.getMessage(),
+                        e);
+            }
         }
     }
 
@@ -83,6 +116,11 @@ final class PostgresDatabase extends Database {
                     "the database's encoding is " + encoding
                             + ", which cannot hold every ID and name; give the ledger one that is created with ENCODING 'UTF8'");
         }
+    }
+
+    @Override
+    BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException {
+        return BulkInsert.ofArrays(connection, insert, width);
     }
 
     @Override

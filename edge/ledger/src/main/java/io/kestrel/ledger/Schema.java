@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Generations;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,8 +14,8 @@ import java.util.Map;
 
 /** The ledger's tables. A new database takes the same steps as one of 0.1.0, so there is one way to reach them. */
 public enum Schema {
-    SQLITE(" WITHOUT ROWID", "BLOB", "VIRTUAL", "SELECT name FROM pragma_table_xinfo(?)"),
-    POSTGRESQL("", "BYTEA", "STORED", "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?)");
+    SQLITE(" WITHOUT ROWID", "BLOB", "VIRTUAL", "SELECT 1 FROM pragma_table_info(?)"),
+    POSTGRESQL("", "BYTEA", "STORED", "SELECT 1 WHERE to_regclass(?) IS NOT NULL");
 
     private static final int REWRITE_TIMEOUT_MS = 3_600_000;
 
@@ -44,13 +46,13 @@ public enum Schema {
     private final String tableOptions;
     private final String bytesType;
     private final String generated;
-    private final String columnsQuery;
+    private final String existsQuery;
 
-    Schema(String tableOptions, String bytesType, String generated, String columnsQuery) {
+    Schema(String tableOptions, String bytesType, String generated, String existsQuery) {
         this.tableOptions = tableOptions;
         this.bytesType = bytesType;
         this.generated = generated;
-        this.columnsQuery = columnsQuery;
+        this.existsQuery = existsQuery;
     }
 
     /** The statement that gives a table one of its columns. */
@@ -64,22 +66,37 @@ public enum Schema {
     }
 
     /** Runs only the steps that are missing, so a database that has them all needs no right to create or alter. */
-    void complete(Connection connection) throws SQLException {
+    void complete(Connection connection, Database database) throws SQLException {
+        database.begin(connection);
         Map<String, List<String>> columns = new HashMap<>();
         List<Step> missing = new ArrayList<>();
         for (Step step : steps()) {
             if (!columns.containsKey(step.table)) {
-                columns.put(step.table, Sql.list(connection, columnsQuery, row -> row.getString(1), step.table));
+                columns.put(step.table, columnsOf(connection, step.table));
             }
             if (!requireNonNull(columns.get(step.table)).contains(step.column)) {
                 missing.add(step);
             }
         }
-        // SQLite waits for another writer only if the transaction has not yet read.
-        connection.commit();
         if (!missing.isEmpty()) {
+            database.beforeWriting(connection);
             run(connection, missing);
         }
+        connection.commit();
+    }
+
+    /** It asks the table itself, since the role may not read the catalog. */
+    private List<String> columnsOf(Connection connection, String table) throws SQLException {
+        List<String> names = new ArrayList<>();
+        if (!Sql.list(connection, existsQuery, row -> true, table).isEmpty()) {
+            try (Statement select = connection.createStatement();
+                    ResultSet none = select.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
+                for (int column = 1; column <= none.getMetaData().getColumnCount(); column++) {
+                    names.add(none.getMetaData().getColumnLabel(column));
+                }
+            }
+        }
+        return names;
     }
 
     private void run(Connection connection, List<Step> steps) throws SQLException {

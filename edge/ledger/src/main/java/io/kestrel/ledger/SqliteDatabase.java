@@ -68,6 +68,9 @@ final class SqliteDatabase extends Database {
 
     @Override
     synchronized Connection connect() throws SQLException {
+        if (leftOver && !exists()) {
+            throw new SQLException("it is out of this user's reach, or a link that leads nowhere");
+        }
         checkStorage();
         try {
             Files.createDirectories(file.getParent());
@@ -100,6 +103,24 @@ final class SqliteDatabase extends Database {
             connection.close();
             throw e;
         }
+    }
+
+    /** SQLite waits for another writer only if the transaction has not yet read. */
+    @Override
+    void beforeWriting(Connection connection) throws SQLException {
+        connection.commit();
+    }
+
+    @Override
+    void onFailure(Connection connection, SQLException error) throws SQLException {
+        if (isCorruption(error)) {
+            setAside(connection);
+        }
+    }
+
+    @Override
+    BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException {
+        return BulkInsert.ofValues(connection, insert, width);
     }
 
     @Override

@@ -31,13 +31,17 @@ final class Tables implements AutoCloseable {
     <T> T in(String stream, Work<T> work) throws SQLException {
         boolean committed = false;
         try {
-            T result = work.on(open(stream));
-            requireNonNull(connection).commit();
+            PostedStream posted = open(stream);
+            Connection open = requireNonNull(connection);
+            database.begin(open);
+            server = database.server(open);
+            T result = work.on(posted);
+            open.commit();
             committed = true;
             return result;
         } catch (SQLException e) {
-            if (connection != null && database.isCorruption(e)) {
-                database.setAside(connection);
+            if (connection != null) {
+                database.onFailure(connection, e);
             }
             throw e;
         } finally {
@@ -47,7 +51,7 @@ final class Tables implements AutoCloseable {
         }
     }
 
-    /** See {@link Database#server}. */
+    /** Of the last transaction. See {@link Database#server}. */
     String server() {
         return server;
     }
@@ -79,9 +83,9 @@ final class Tables implements AutoCloseable {
         synchronized (Tables.class) {
             if (connection == null) {
                 connection = database.connect();
-                database.schema().complete(connection);
-                server = database.server(connection);
+                database.schema().complete(connection, database);
             }
+            database.begin(connection);
             posted = PostedStream.open(connection, database, cluster, stream);
             connection.commit();
         }

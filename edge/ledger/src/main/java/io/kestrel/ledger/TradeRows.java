@@ -8,8 +8,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Types;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,23 +24,27 @@ final class TradeRows implements Rows {
             + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND "
             + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
 
-    private static final int COLUMN_COUNT = 13;
-    private static final int ROWS_A_STATEMENT = 128;
+    /** A trade of 0.1.0 has no time, and none of what follows it. */
+    private static final String INSERT = """
+            INSERT INTO trades (oms_group, %s)
+            SELECT %s, column1, column2, column3, column4, column5, column6, column7, column8, NULLIF(column9, 0),
+                CASE WHEN column9 <> 0 THEN column10 END,
+                CASE WHEN column9 = 0 THEN NULL WHEN column11 = 1 THEN 'buy' ELSE 'sell' END,
+                CASE WHEN column9 <> 0 THEN column12 END, CASE WHEN column9 <> 0 THEN column13 END""";
 
-    private final Connection connection;
+    private static final int COLUMN_COUNT = 13;
+    private static final int ROWS_AN_INSERT = 4096;
+
     private final int omsGroup;
-    private final PreparedStatement insertMany;
-    private final PreparedStatement insertOne;
+    private final BulkInsert insert;
     private final PreparedStatement select;
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final Trade trade = new Trade();
 
-    TradeRows(Connection connection, int omsGroup) throws SQLException {
-        this.connection = connection;
+    TradeRows(Connection connection, Database database, int omsGroup) throws SQLException {
         this.omsGroup = omsGroup;
-        insertMany = prepareInsert(ROWS_A_STATEMENT);
-        insertOne = prepareInsert(1);
+        insert = database.bulkInsert(connection, INSERT.formatted(COLUMNS, omsGroup), COLUMN_COUNT);
         select = connection.prepareStatement(
                 "SELECT " + COLUMNS.replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
                         + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? AND " + EXACT + " ORDER BY id");
@@ -50,28 +52,20 @@ final class TradeRows implements Rows {
 
     @Override
     public void insert(List<Block> blocks) throws SQLException {
-        long afterId = blocks.get(0).after().id();
-        long count = blocks.get(blocks.size() - 1).last().id() - afterId;
-        long inFullStatements = count - count % ROWS_A_STATEMENT;
-        long row = 0;
+        long id = blocks.get(0).after().id();
+        long lastId = blocks.get(blocks.size() - 1).last().id();
+        long[][] columns = new long[COLUMN_COUNT][(int) Math.min(ROWS_AN_INSERT, lastId - id)];
+        int rows = 0;
         for (Block block : blocks) {
-            messages.wrap(block.messages());
-            for (; messages.nextMessage(message); row++) {
+            for (messages.wrap(block.messages()); messages.nextMessage(message); ) {
                 trade.read(message);
-                if (row < inFullStatements) {
-                    int slot = (int) (row % ROWS_A_STATEMENT);
-                    bind(insertMany, slot * COLUMN_COUNT, afterId + row + 1);
-                    if (slot == ROWS_A_STATEMENT - 1) {
-                        insertMany.addBatch();
-                    }
-                } else {
-                    bind(insertOne, 0, afterId + row + 1);
-                    insertOne.addBatch();
+                put(columns, rows++, ++id);
+                if (rows == ROWS_AN_INSERT || id == lastId) {
+                    insert.run(columns, rows);
+                    rows = 0;
                 }
             }
         }
-        insertMany.executeBatch();
-        insertOne.executeBatch();
     }
 
     @Override
@@ -98,26 +92,20 @@ final class TradeRows implements Rows {
         return Stream.of(columns).map(condition::formatted).collect(Collectors.joining(" AND "));
     }
 
-    private void bind(PreparedStatement insert, int offset, long id) throws SQLException {
-        insert.setLong(offset + 1, id);
-        insert.setInt(offset + 2, trade.matchingGroup);
-        insert.setLong(offset + 3, trade.resultId);
-        insert.setInt(offset + 4, trade.instrument);
-        insert.setInt(offset + 5, trade.buyer);
-        insert.setInt(offset + 6, trade.seller);
-        insert.setLong(offset + 7, trade.price);
-        insert.setLong(offset + 8, trade.quantity);
-        if (trade.timeMs == 0) {
-            for (int column = 9; column <= COLUMN_COUNT; column++) {
-                insert.setNull(offset + column, Types.INTEGER);
-            }
-        } else {
-            insert.setLong(offset + 9, trade.timeMs);
-            insert.setInt(offset + 10, trade.generation);
-            insert.setInt(offset + 11, trade.takerBuys ? 1 : 0);
-            insert.setLong(offset + 12, trade.buyerRequest);
-            insert.setLong(offset + 13, trade.sellerRequest);
-        }
+    private void put(long[][] columns, int row, long id) {
+        columns[0][row] = id;
+        columns[1][row] = trade.matchingGroup;
+        columns[2][row] = trade.resultId;
+        columns[3][row] = trade.instrument;
+        columns[4][row] = trade.buyer;
+        columns[5][row] = trade.seller;
+        columns[6][row] = trade.price;
+        columns[7][row] = trade.quantity;
+        columns[8][row] = trade.timeMs;
+        columns[9][row] = trade.generation;
+        columns[10][row] = trade.takerBuys ? 1 : 0;
+        columns[11][row] = trade.buyerRequest;
+        columns[12][row] = trade.sellerRequest;
     }
 
     private Trade read(ResultSet row) throws SQLException {
@@ -134,12 +122,5 @@ final class TradeRows implements Rows {
         trade.buyerRequest = row.getLong(12);
         trade.sellerRequest = row.getLong(13);
         return trade;
-    }
-
-    private PreparedStatement prepareInsert(int rows) throws SQLException {
-        // The database turns the side into text, which spares each row a string's conversion.
-        String row = "(" + omsGroup + ", ?".repeat(10) + ", CASE ? WHEN 1 THEN 'buy' WHEN 0 THEN 'sell' END, ?, ?)";
-        return connection.prepareStatement("INSERT INTO trades (oms_group, " + COLUMNS + ") VALUES "
-                + String.join(", ", Collections.nCopies(rows, row)));
     }
 }

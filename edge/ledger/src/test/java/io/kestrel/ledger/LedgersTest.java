@@ -1,6 +1,7 @@
 package io.kestrel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
@@ -19,7 +20,10 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -104,6 +108,42 @@ class LedgersTest {
     }
 
     @Test
+    void nothingIsCalledLostWhileAFileThatWasSetAsideCannotBeRead() throws Exception {
+        Path file = setAside(filled(ledger("")));
+        ledger("");
+        byte[] sound = Files.readAllBytes(file);
+        Files.write(file, new byte[100], StandardOpenOption.WRITE);
+        var bus = new GeneratedBus(LAST_ID, 0).trimmedThrough(LAST_ID);
+        List<NodeClient> both = ledgers.stream().map(each -> start(each, bus)).toList();
+
+        for (NodeClient ledger : both) {
+            assertWaitsFor(file, ledger);
+        }
+
+        Files.move(Files.write(folder.resolve("sound"), sound), file, StandardCopyOption.ATOMIC_MOVE);
+        for (NodeClient ledger : both) {
+            awaitWhole(ledger);
+        }
+    }
+
+    @Test
+    void postingGoesOnOnceAnUnreadableFileIsGivenUp() throws Exception {
+        Path file = setAside(filled(ledger("")));
+        // As if it had been moved to a disk that is not mounted.
+        Files.delete(file);
+        Files.createSymbolicLink(file, folder.resolve("elsewhere.db"));
+        NodeClient ledger = start(ledgers.get(0), new GeneratedBus(LAST_ID, 0).trimmedThrough(100));
+        assertWaitsFor(file, ledger);
+
+        Files.delete(file);
+
+        awaitReady(ledger);
+        assertThat(new LedgerClient(ledger).extent(TRADES, TIMEOUT).gaps())
+                .extracting(Gap::to, Gap::cause)
+                .containsExactly(tuple(GeneratedBus.positionOf(100), Gap.Cause.LOST));
+    }
+
+    @Test
     void aRunningLedgerCopiesFromOneThatHasMoved() throws Exception {
         var bus = new GeneratedBus(LAST_ID, 0).trimmedThrough(LAST_ID);
         NodeConfig full = filled(ledger(""));
@@ -179,6 +219,20 @@ class LedgersTest {
             PostingContract.stepUntil(poster, LAST_ID);
         }
         return ledger;
+    }
+
+    private static Path setAside(NodeConfig ledger) throws IOException {
+        Path aside = Files.createDirectory(ledger.dataDir().resolve(SqliteDatabase.SET_ASIDE + "1"));
+        return Files.move(SqliteDatabase.defaultFile(ledger), aside.resolve("ledger.db"));
+    }
+
+    private static void assertWaitsFor(Path file, NodeClient ledger) throws InterruptedException {
+        NodeStatus status;
+        do {
+            Thread.sleep(5);
+            status = ledger.status(TIMEOUT);
+            assertThat(status.inputs().get(0).tail().id()).as("the cursor").isZero();
+        } while (!status.waitingFor().contains(file + " cannot be read"));
     }
 
     /** Zeroes the page that is so far through the trades. */

@@ -3,61 +3,23 @@ package io.kestrel.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.testkit.PortBlock;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.UUID;
-import java.util.stream.Stream;
 import org.agrona.IoUtil;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
-/** Runs a server of its own from Debian's or Ubuntu's package. Without one it is skipped, except in CI. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class PostgresTest extends MendingContract {
-    private static final Path INSTALLED = Path.of("/usr/lib/postgresql");
-
-    private final Path home = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-postgres-" + UUID.randomUUID());
-    private Path programs = INSTALLED;
-    private int port;
-
-    @BeforeAll
-    void startServer() throws Exception {
-        assumeTrue(Files.isDirectory(INSTALLED) || System.getenv("CI") != null, "PostgreSQL is not installed");
-        try (Stream<Path> versions = Files.list(INSTALLED)) {
-            programs = versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
-        }
-        port = PortBlock.onePort();
-        run("initdb", home, "--no-sync", "--auth=trust", "--username=ledger");
-        control("start");
-    }
-
-    @AfterAll
-    void stopServer() throws Exception {
-        if (port != 0) {
-            control("stop");
-            IoUtil.delete(home.toFile(), false);
-        }
-    }
-
+class PostgresTest extends PostgresContract {
     @BeforeEach
     void emptyDatabase() throws SQLException {
         execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
@@ -65,7 +27,7 @@ class PostgresTest extends MendingContract {
 
     @Override
     String url() {
-        return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=ledger";
+        return url(port, "postgres", "ledger");
     }
 
     @Test
@@ -137,17 +99,32 @@ class PostgresTest extends MendingContract {
     }
 
     @Test
-    void aPredecessorThatFellSilentInTheMiddleOfABatchIsCutOff() throws SQLException {
-        postThrough(10);
-        try (Connection dead = Database.at(url()).connect();
-                Poster poster = poster(CLUSTER, 31)) {
-            Sql.update(dead, "UPDATE cursors SET id = id");
-            // As in a batch, the session is active and waits for its client.
-            dead.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY marks FROM STDIN");
-
-            assertTimeoutPreemptively(Duration.ofSeconds(50), () -> stepUntil(poster, 31));
+    void aRoleWithOnlyTheDocumentedRightsPostsAndSaysWhatItCannotDo() throws SQLException {
+        administer("postgres", "CREATE DATABASE hardened", "CREATE ROLE junior LOGIN");
+        administer(
+                "hardened",
+                String.join(";", Schema.forPostgresql()),
+                "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO junior",
+                "REVOKE TEMPORARY ON DATABASE hardened FROM PUBLIC",
+                "REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog, information_schema FROM PUBLIC",
+                "REVOKE ALL ON FUNCTION pg_terminate_backend, set_config, current_setting(text) FROM PUBLIC");
+        var asJunior = new Tables(Database.at(url(port, "hardened", "junior")), CLUSTER);
+        try (Poster poster = new Poster(asJunior, new GeneratedBus(10, 0), NOBODY, TRADES)) {
+            assertThat(poster.step().trouble()).isEmpty();
+            stepUntil(poster, 10);
         }
-        assertThat(audit()).isEqualTo(whole(31));
+
+        try (Poster poster = new Poster(asJunior, new GeneratedBus(20_000, 0), NOBODY, TRADES)) {
+            try (Connection holder =
+                    Database.at(url(port, "hardened", "junior")).connect()) {
+                Sql.update(holder, "UPDATE cursors SET id = id");
+
+                assertThat(poster.step().trouble()).contains("another session holds a lock", "permission denied");
+            }
+            stepUntil(poster, 20_000);
+            assertThat(Audit.take(asJunior, TRADES)).isEqualTo(whole(20_000));
+            assertThat(mend(asJunior, NOBODY)).isEmpty();
+        }
     }
 
     @Test
@@ -223,30 +200,5 @@ class PostgresTest extends MendingContract {
         try (Connection connection = Database.at(url() + settings).connect()) {
             assertThat(connection.isValid(0)).isTrue();
         }
-    }
-
-    private void control(String action) throws Exception {
-        control(action, home, port);
-    }
-
-    private void control(String action, Path home, int port) throws Exception {
-        String options = "-p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories=";
-        run("pg_ctl", home, action, "--wait", "--mode=immediate", "--log=" + home.resolve("log"), "-o", options);
-    }
-
-    /** PostgreSQL refuses to run as root. */
-    private void run(String program, Path folder, String... arguments) throws Exception {
-        List<String> command = new ArrayList<>();
-        if (System.getProperty("user.name").equals("root")) {
-            command.addAll(List.of("runuser", "-u", "postgres", "--"));
-        }
-        command.addAll(List.of(programs.resolve(program).toString(), "-D", folder.toString()));
-        command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command)
-                .directory(programs.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
     }
 }
