@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import io.kestrel.lab.drill.Catalogue;
 import io.kestrel.lab.drill.Exercise;
 import io.kestrel.lab.drill.Settings;
@@ -30,14 +31,29 @@ class DrillTest {
     @AutoClose
     private final PortBlock ports = PortBlock.reserve();
 
-    @TestFactory
-    Stream<DynamicTest> promisesHold() {
-        return Stream.of(
-                drill("refill-from-peer", "results-1", "blocks from its peers"),
-                drill("woken-leader", "results-1", "having restarted, bus-1 refused"),
-                drill("stalled-consumer", "results-1", "not available (trimmed)"),
-                drill("greedy", "publishing", "p99 beside publishing"),
-                drill("power-cut", "cluster", "with one old disk"));
+    @Test
+    void aBusIsRefilledFromAPeer() throws IOException {
+        drill("refill-from-peer", "results-1", "blocks from its peers");
+    }
+
+    @Test
+    void aWokenLeaderIsRefused() throws IOException {
+        drill("woken-leader", "results-1", "having restarted, bus-1 refused");
+    }
+
+    @Test
+    void aStalledConsumerIsTold() throws IOException {
+        drill("stalled-consumer", "results-1", "not available (trimmed)");
+    }
+
+    @Test
+    void aGreedyReaderDoesNotStopPublishing() throws IOException {
+        drill("greedy", "publishing", "p99 beside publishing");
+    }
+
+    @Test
+    void aPowerCutLosesNothing() throws IOException {
+        drill("power-cut", "cluster", "with one old disk");
     }
 
     @Test
@@ -48,12 +64,10 @@ class DrillTest {
         Run.kestrel(List.of("drill", "sweep", "--replicas", "1")).failedWith(2, "--replicas must be 3 or 5");
     }
 
-    private DynamicTest drill(String name, String target, String evidence) {
+    private void drill(String name, String target, String evidence) throws IOException {
         Exercise exercise = Catalogue.named(name);
         Settings settings = new Settings(3, 2_000, 0.05, false, ports.first(), parent, SMALL, QUICK_START);
-        return DynamicTest.dynamicTest(name, () -> {
-            assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
+                    assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
             assertThat(parent).isEmptyDirectory();
-        });
     }
 }

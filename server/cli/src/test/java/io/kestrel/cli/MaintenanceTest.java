@@ -28,8 +28,9 @@ class MaintenanceTest {
         try (TestCluster local = new TestCluster(dir).up("");
                 SteadyTrading trading = new SteadyTrading(local)) {
             String successor = local.leaderOf("matching-1").equals("matching-1-c") ? "matching-1-b" : "matching-1-c";
+            long term = local.winnersOf("matching-1").lastKey();
             local.ok("handover matching-1 --to " + successor);
-            assertThat(local.leaderOf("matching-1")).isEqualTo(successor);
+            assertThat(local.winnersOf("matching-1").tailMap(term, true)).containsValue(successor);
             local.ok("snapshot " + successor);
 
             List<Long> before = healthyPids(local);

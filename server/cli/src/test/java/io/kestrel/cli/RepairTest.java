@@ -238,8 +238,10 @@ class RepairTest {
             startAndAwait(local, "oms-1-a", "oms-1-b", "oms-1-c", "oms-1-e");
 
             local.run("force-admission --accept-data-loss oms-1-e").failedWith(1, "Force oms-1-c first");
+            long term = local.winnersOf("oms-1").lastKey();
             local.ok("force-admission --accept-data-loss oms-1-c");
-            assertThat(local.leaderOf("oms-1")).isEqualTo("oms-1-c");
+            local.leaderOf("oms-1");
+            assertThat(local.winnersOf("oms-1").tailMap(term, false).values()).startsWith("oms-1-c");
         }
     }
 

@@ -1,5 +1,9 @@
 package io.kestrel.cli;
 
+import io.kestrel.protocol.Member;
+import java.util.regex.Pattern;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -19,6 +23,7 @@ import java.util.function.Predicate;
 /** A folder and a block of ports for one cluster of real processes, which closing stops. */
 final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Pattern ELECTED = Pattern.compile("elected in term (\\d+)");
 
     private final Path dir;
     private final PortBlock ports = PortBlock.reserve();
@@ -84,6 +89,18 @@ final class TestCluster implements AutoCloseable {
                 .leader(group)
                 .orElseThrow()
                 .name();
+    }
+
+    /** Who won each term, by the nodes' logs. Unlike {@link #leaderOf}, a later election does not change it. */
+    NavigableMap<Long, String> winnersOf(String group) throws IOException {
+        NavigableMap<Long, String> winners = new TreeMap<>();
+        try (Cluster cluster = open()) {
+            for (Member member : cluster.config().members(group)) {
+                ELECTED.matcher(Files.readString(cluster.process(member.name()).log())).results()
+                        .forEach(won -> winners.put(Long.parseLong(won.group(1)), member.name()));
+            }
+        }
+        return winners;
     }
 
     @Override
