@@ -1,5 +1,6 @@
 package io.kestrel.suite;
 
+import org.junit.jupiter.api.extension.ExtendWith;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,6 +74,7 @@ final class Discovery {
             return String.valueOf(module.getFileName());
         }
         boolean together = AnnotationSupport.isAnnotated(type, TestMethodOrder.class)
+|| !AnnotationSupport.findRepeatableAnnotations(type, ExtendWith.class).isEmpty()
                 || !AnnotationSupport.findAnnotatedMethods(type, BeforeAll.class, HierarchyTraversalMode.TOP_DOWN)
                         .isEmpty();
         return together ? check.owner() : check.name();
