@@ -2,19 +2,16 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import io.kestrel.lab.drill.Catalogue;
 import io.kestrel.lab.drill.Exercise;
 import io.kestrel.lab.drill.Settings;
 import io.kestrel.operations.Host;
 import io.kestrel.testkit.PortBlock;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Small sizes of the main drills, on real processes. A drill throws unless it reaches its situation and the record is right. */
@@ -67,7 +64,7 @@ class DrillTest {
     private void drill(String name, String target, String evidence) throws IOException {
         Exercise exercise = Catalogue.named(name);
         Settings settings = new Settings(3, 2_000, 0.05, false, ports.first(), parent, SMALL, QUICK_START);
-                    assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
-            assertThat(parent).isEmptyDirectory();
+        assertThat(exercise.run(target, settings, System.out::println)).anyMatch(line -> line.contains(evidence));
+        assertThat(parent).isEmptyDirectory();
     }
 }

@@ -1,15 +1,12 @@
 package io.kestrel.cli;
 
-import io.kestrel.protocol.Member;
-import java.util.regex.Pattern;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.Member;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,8 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** A folder and a block of ports for one cluster of real processes, which closing stops. */
 final class TestCluster implements AutoCloseable {
@@ -96,7 +96,8 @@ final class TestCluster implements AutoCloseable {
         NavigableMap<Long, String> winners = new TreeMap<>();
         try (Cluster cluster = open()) {
             for (Member member : cluster.config().members(group)) {
-                ELECTED.matcher(Files.readString(cluster.process(member.name()).log())).results()
+                ELECTED.matcher(Files.readString(cluster.process(member.name()).log()))
+                        .results()
                         .forEach(won -> winners.put(Long.parseLong(won.group(1)), member.name()));
             }
         }

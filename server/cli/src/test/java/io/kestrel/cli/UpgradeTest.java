@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Today's code takes over the venue, the ledger and the backup that {@link StoredClusterWriter} made with a release. */
 class UpgradeTest {
@@ -36,20 +36,57 @@ class UpgradeTest {
      */
     record Release(String fixture, Set<String> retired, String fixOrderId, String undone) {}
 
-    static Stream<Release> releases() {
-        return Stream.of(
-                new Release("0.1.0-venue", Set.of("2"), "2", "published no changes"),
-                new Release("0.2.0", Set.of(), "9-2", "payout"),
-                new Release("0.3.0", Set.of(), "9-2", "payout"),
-                new Release("0.4.0", Set.of(), "9-2", "payout"));
+    /** Each release has methods of its own, so that they can run side by side. */
+    abstract class From {
+        private final Release release;
+
+        From(Release release) {
+            this.release = release;
+        }
+
+        @Test
+        void snapshotsAndLogsGiveTheSameVenueWhichTradesOn() throws IOException {
+            checkTakeover(release);
+        }
+
+        @Test
+        void itsBackupRestores() throws IOException {
+            checkRestore(release);
+        }
+    }
+
+    @Nested
+    class From010 extends From {
+        From010() {
+            super(new Release("0.1.0-venue", Set.of("2"), "2", "published no changes"));
+        }
+    }
+
+    @Nested
+    class From020 extends From {
+        From020() {
+            super(new Release("0.2.0", Set.of(), "9-2", "payout"));
+        }
+    }
+
+    @Nested
+    class From030 extends From {
+        From030() {
+            super(new Release("0.3.0", Set.of(), "9-2", "payout"));
+        }
+    }
+
+    @Nested
+    class From040 extends From {
+        From040() {
+            super(new Release("0.4.0", Set.of(), "9-2", "payout"));
+        }
     }
 
     @TempDir
     Path dir;
 
-    @ParameterizedTest
-    @MethodSource("releases")
-    void snapshotsAndLogsGiveTheSameVenueWhichTradesOn(Release release) throws IOException {
+    private void checkTakeover(Release release) throws IOException {
         try (var stored = new StoredCluster(release.fixture(), dir);
                 Cluster cluster = stored.local.open()) {
             TestCluster local = stored.local;
@@ -79,9 +116,7 @@ class UpgradeTest {
         }
     }
 
-    @ParameterizedTest
-    @MethodSource("releases")
-    void itsBackupRestores(Release release) throws IOException {
+    private void checkRestore(Release release) throws IOException {
         try (var stored = new StoredCluster(release.fixture(), dir);
                 Cluster cluster = stored.local.open()) {
             TestCluster local = stored.local;

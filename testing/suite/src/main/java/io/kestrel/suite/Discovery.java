@@ -1,6 +1,5 @@
 package io.kestrel.suite;
 
-import org.junit.jupiter.api.extension.ExtendWith;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.platform.commons.support.AnnotationSupport;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.engine.TestTag;
@@ -74,7 +74,8 @@ final class Discovery {
             return String.valueOf(module.getFileName());
         }
         boolean together = AnnotationSupport.isAnnotated(type, TestMethodOrder.class)
-|| !AnnotationSupport.findRepeatableAnnotations(type, ExtendWith.class).isEmpty()
+                || !AnnotationSupport.findRepeatableAnnotations(type, ExtendWith.class)
+                        .isEmpty()
                 || !AnnotationSupport.findAnnotatedMethods(type, BeforeAll.class, HierarchyTraversalMode.TOP_DOWN)
                         .isEmpty();
         return together ? check.owner() : check.name();

@@ -29,7 +29,7 @@ record Result(Job job, Duration time, List<Outcome> outcomes) {
         return outcomes.stream().filter(outcome -> outcome.status() == status).count();
     }
 
-    /** As in {@code cli.UpgradeTest#itsBackupRestores[2]}, or the class alone. */
+    /** As in {@code simulator.PlantedBugTest#isCaught[2]}, or the class alone. */
     String nameOf(Outcome outcome) {
         return job.checks().stream()
                 .filter(outcome::concerns)
