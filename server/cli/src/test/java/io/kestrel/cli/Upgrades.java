@@ -42,6 +42,11 @@ final class Upgrades {
                         .replaceFirst("snapshot_every_bytes = \\d+", "snapshot_every_bytes = " + (512 << 10)));
         old.ok(local, "format");
         old.ok(local, "up");
+        if (options.contains("--kafka")) {
+            // The load is this release's, and cannot give a Kafka of an earlier one a new name.
+            List.of("results-1", "trades-1")
+                    .forEach(stream -> old.ok(local, "register-consumer --stream " + stream + " load-record"));
+        }
     }
 
     /**
