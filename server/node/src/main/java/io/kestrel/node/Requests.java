@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
@@ -100,11 +101,11 @@ final class Requests {
                             fence.epoch(),
                             session.scope() == Scope.PUBLISH
                                     ? session.link.identity().subject()
-                                    : ""),
+                                    : "", session.scope() == Scope.NODE ? fence.lineage() : Lineage.NONE),
                     0,
                     applied -> {
                         relay.ifPresent(Relay::onFenceApplied);
-                        answer(session, stream, attempt, applied.refusal());
+                        session.send(applied.refusal() == null ? tailOf(stream, attempt) : new NodeMessage.Refused(stream, attempt, applied.refusal(), host.senderOf(stream, fence.epoch().generation())));
                     });
             relay.ifPresent(Relay::onFenceProposed);
         }

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.protocol.NodeStatus;
 import static io.kestrel.simulator.MembersTest.join;
 import static io.kestrel.simulator.MembersTest.swapDisk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -154,6 +155,34 @@ class OldRollTest {
         members.get(0).start();
 
         assertNever("it stops", () -> !founder.leads());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(boolean fromASnapshot) {
+        Machine bus = site.new Machine("bus-1-a", "bus-1", firstFile).format().start();
+        site.await("the bus is fenced", () -> fencedTerm(bus) > 0);
+        grow().forEach(member -> member.host.crash());
+        long term = fencedTerm(bus);
+        if (fromASnapshot) {
+            snapshot(bus);
+        }
+        bus.host.crash();
+        goBack(5);
+
+        bus.start();
+
+        site.await("the founder stops", () -> !founder.leads());
+        assertNever("it leads again", founder::leads);
+        assertThat(fencedTerm(bus)).isEqualTo(term).isLessThan(founder.status().term());
+        assertThat(founder.status().waitingFor()).contains("two histories");
+
+        force(founder);
+        site.await("the operator's word counts", () -> founder.leads() && fencedTerm(bus) == founder.status().term());
+    }
+
+    private static long fencedTerm(Machine receiver) {
+        return receiver.status().inputs().stream().mapToLong(input -> input.fence().term()).max().orElse(0);
     }
 
     private List<Machine> grow() {

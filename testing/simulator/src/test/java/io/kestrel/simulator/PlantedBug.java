@@ -192,6 +192,21 @@ enum PlantedBug {
             "|| reigns.contains(last(earlier.reigns))",
             "",
             () -> new OldRollTest().aMemberThatMerelyMissedTwoChangesKeepsItsVote()),
+    FENCE_OF_AN_OLD_ROLL_IS_TAKEN(
+            "stream/Senders",
+            "return false;",
+            "return true;",
+            () -> new OldRollTest().aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(false)),
+    FENCE_NOT_RENEWED_AFTER_A_CHANGE(
+            "stream/GroupReceiver",
+            "!shown.isSameRoll(session.lineage())",
+            "false",
+            () -> new OldRollTest().aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(false)),
+    SENDERS_LOST_IN_A_SNAPSHOT(
+            "stream/Interpreter",
+            "head.senders().forEach(senders::keep);",
+            "",
+            () -> new OldRollTest().aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(true)),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/Membership",
             "commitIndex >= joinedAt ||",
