@@ -29,5 +29,5 @@ and since equal terms and indexes no longer mean equal entries. With both rules 
 | Letting a later roll lower a receiver's fence | A fence from before rules 5 has no lineage, so a deposed leader could then pass its successor |
 | Counting changes under rules 4 | A node of 0.4.0 drops the lineage from its snapshots and rolls, which would look like a fork |
 
-**Tests.** `OldRollTest`, and `LineageTest` for the edges of the window. Each check was taken out as a planted bug, and a case failed. One did not at first: with the member's refusal gone, its greeting still stopped the old leader before
+**Tests.** `OldRollTest`, with `LineageTest` and `SendersTest` for the edges. Nine planted bugs each take out a check, and a case fails for each. One did not at first: with the member's refusal gone, its greeting still stopped the old leader before
 any append. That case now removes the founder from the group, so that nobody dials it.

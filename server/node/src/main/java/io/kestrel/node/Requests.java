@@ -1,11 +1,11 @@
 package io.kestrel.node;
 
-import io.kestrel.protocol.Lineage;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
@@ -101,11 +101,20 @@ final class Requests {
                             fence.epoch(),
                             session.scope() == Scope.PUBLISH
                                     ? session.link.identity().subject()
-                                    : "", session.scope() == Scope.NODE ? fence.lineage() : Lineage.NONE),
+                                    : "",
+                            session.scope() == Scope.NODE ? fence.lineage() : Lineage.NONE),
                     0,
                     applied -> {
                         relay.ifPresent(Relay::onFenceApplied);
-                        session.send(applied.refusal() == null ? tailOf(stream, attempt) : new NodeMessage.Refused(stream, attempt, applied.refusal(), host.senderOf(stream, fence.epoch().generation())));
+                        session.send(
+                                applied.refusal() == null
+                                        ? tailOf(stream, attempt)
+                                        : new NodeMessage.Refused(
+                                                stream,
+                                                attempt,
+                                                applied.refusal(),
+                                                host.senderOf(
+                                                        stream, fence.epoch().generation())));
                     });
             relay.ifPresent(Relay::onFenceProposed);
         }

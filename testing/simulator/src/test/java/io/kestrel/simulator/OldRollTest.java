@@ -1,6 +1,5 @@
 package io.kestrel.simulator;
 
-import io.kestrel.protocol.NodeStatus;
 import static io.kestrel.simulator.MembersTest.join;
 import static io.kestrel.simulator.MembersTest.swapDisk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -178,11 +177,16 @@ class OldRollTest {
         assertThat(founder.status().waitingFor()).contains("two histories");
 
         force(founder);
-        site.await("the operator's word counts", () -> founder.leads() && fencedTerm(bus) == founder.status().term());
+        site.await(
+                "the operator's word counts",
+                () -> founder.leads() && fencedTerm(bus) == founder.status().term());
     }
 
     private static long fencedTerm(Machine receiver) {
-        return receiver.status().inputs().stream().mapToLong(input -> input.fence().term()).max().orElse(0);
+        return receiver.status().inputs().stream()
+                .mapToLong(input -> input.fence().term())
+                .max()
+                .orElse(0);
     }
 
     private List<Machine> grow() {
