@@ -8,7 +8,7 @@ import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 class ReceiptTest {
-    private static final Receipt RECEIPT = new Receipt(17, 5_000_000_000L, 50_000, 1_800_000_000_000L);
+    private static final Receipt RECEIPT = new Receipt(17, 5_000_000_000L, 50_000, 1_800_000_000_000L, 5);
 
     private final Reader message = new Reader();
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.TradingState;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
@@ -35,7 +36,8 @@ public final class OmsClient {
 
     /**
      * Needs an admin key. After a timeout send the same one again. A change is refused if another to the same setting overtakes
-     * it, so however late a copy arrives, it undoes nothing.
+     * it, so however late a copy arrives, it undoes nothing. A change of state returns once matching has made it, and
+     * applies to the accounts of every group.
      */
     public OmsReply.Done change(OmsChange change) {
         return change instanceof OmsChange.Transfer
@@ -45,7 +47,43 @@ public final class OmsClient {
 
     /** The same for a change that rests on an earlier {@link #venue}. It is refused if its setting has been changed since. */
     public OmsReply.Done change(OmsChange change, OmsReply.Venue seen) {
-        return call(new OmsCall.Admin(identity, change, seen), OmsReply.Done.class);
+        OmsReply.Done done = call(new OmsCall.Admin(identity, change, seen), OmsReply.Done.class);
+        if (change instanceof OmsChange.SetTrading trading && !trading.admissionFirst()) {
+            confirm(trading);
+        }
+        return done;
+    }
+
+    /** Waits, at most this long, until matching has the orders that the group admitted before a change of state. */
+    public void drain(OmsChange.SetTrading change, Duration patience) {
+        new TradingChange(this, change).unconfirmedAfter(patience);
+    }
+
+    /** Ends a change that was made with {@link OmsChange.SetTrading#admissionFirst}, and returns once matching has it. */
+    public void finish(OmsChange.SetTrading change) {
+        if (venue().rulesVersion() >= OmsCall.RestrictBooks.RULES) {
+            call(new OmsCall.RestrictBooks(change.instrument()), OmsReply.Done.class);
+        }
+        confirm(new OmsChange.SetTrading(change.instrument(), change.state()));
+    }
+
+    private void confirm(OmsChange.SetTrading change) {
+        TradingChange pending = new TradingChange(this, change);
+        TradingState outcome = pending.outcome(timeout);
+        if (change.state().isStricterThan(outcome)) {
+            // The group had not heard of the last easing, and has now.
+            call(new OmsCall.Admin(identity, change, venue()), OmsReply.Done.class);
+            outcome = pending.outcome(timeout);
+        }
+        pending.require(outcome);
+    }
+
+    /** Of an instrument that is listed. */
+    public OmsReply.Listing listing(int instrument) {
+        return query(new OmsCall.GetInstruments(instrument - 1), OmsReply.Instruments.class).listings().stream()
+                .filter(listing -> listing.instrument().id() == instrument)
+                .findFirst()
+                .orElseThrow(() -> new KestrelException("instrument " + instrument + " is not listed"));
     }
 
     /**

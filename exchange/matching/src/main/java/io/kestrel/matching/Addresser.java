@@ -49,6 +49,10 @@ final class Addresser {
         }
     }
 
+    boolean hasHeardFrom(int omsGroup) {
+        return lastSequences.get(omsGroup) != 0;
+    }
+
     /** Any of these may become a maker. */
     void noteAccounts(Batch batch) {
         for (int at = 0; named && at < batch.size; at++) {
@@ -87,7 +91,7 @@ final class Addresser {
         }
     }
 
-    private int groupOf(int account) {
+    int groupOf(int account) {
         int word = account / ACCOUNTS_PER_WORD;
         return 1 + (word < accountGroups.length() ? (int) (accountGroups.get(word) >>> shiftOf(account) & 0xFF) : 0);
     }

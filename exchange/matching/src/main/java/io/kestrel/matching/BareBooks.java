@@ -20,6 +20,7 @@ public final class BareBooks {
             queues,
             ruleBook,
             new Ticker(memory, queues, ruleBook, new MemoryOutbox(), MemoryOutbox::new),
+            new BookStates(memory),
             this::consume);
     private long sequence;
     private long results;

@@ -1,5 +1,6 @@
 package io.kestrel.matching;
 
+import java.util.stream.IntStream;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
@@ -43,6 +44,15 @@ final class Books extends Slab {
     /** An instrument's book if it has one, and otherwise {@link Pool#NONE}. */
     int find(int instrument) {
         return books.find(instrument, 0);
+    }
+
+    int instrument(int book) {
+        return (int) books.key1(book);
+    }
+
+    /** Every book, by rising instrument. None is ever removed, so they are numbered from 1. */
+    IntStream byInstrument() {
+        return IntStream.rangeClosed(1, books.size()).map(this::instrument).sorted().map(this::find);
     }
 
     private int findOrOpen(int instrument) {

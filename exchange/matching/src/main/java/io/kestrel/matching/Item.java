@@ -18,6 +18,9 @@ final class Item extends FlatRequest {
     /** Of the instrument's book. A request that enters no order counts as a sell. */
     int side;
 
+    /** {@link Orders#PROTECTED} or zero, for an order that rests. */
+    int protection;
+
     // The target's bucket in the index; probably the target itself; and the order before it in the bucket, or none.
     int targetBucket;
     int order;

@@ -1,5 +1,7 @@
 package io.kestrel.matching;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
@@ -23,6 +25,7 @@ final class Matcher {
     private final FillOrKill fillOrKill;
     private final RuleBook ruleBook;
     private final Ticker ticker;
+    private final BookStates states;
     private final Consumer<Result> results;
 
     // One of each kind, so that no reference is ever stored.
@@ -35,12 +38,17 @@ final class Matcher {
     private long resultTimeMs;
     private int current;
     private boolean watched;
+    private boolean anyRestricted;
+
+    /** The instruments on which an order has been barred. Whoever reads it clears it. */
+    final NavigableSet<Integer> barred = new TreeSet<>();
 
     // The part of its ring that a mass cancel has still to walk.
     private int nextOwned;
     private int lastOwned;
 
-    Matcher(Memory memory, Batch batch, Queues queues, RuleBook ruleBook, Ticker ticker, Consumer<Result> results) {
+    Matcher(Memory memory, Batch batch, Queues queues, RuleBook ruleBook, Ticker ticker, BookStates states, Consumer<Result> results) {
+ this.states = states;
         this.ruleBook = ruleBook;
         this.batch = batch;
         this.queues = queues;
@@ -77,6 +85,7 @@ final class Matcher {
     /** Starts on the batch, which has just been filled. */
     void begin() {
         current = 0;
+        anyRestricted = states.restrictsAny();
         queues.beginBatch(batch.items[0].sequence);
         lookAhead.run(batch.size);
     }
@@ -164,6 +173,7 @@ final class Matcher {
         emit(amended, item, item.target, Math.max(0, openBefore - open));
         int side = orders.side(order);
         if (open > openBefore || Books.key(side, item.price) != queues.keyOf(order)) {
+            item.protection |= orders.protection(order);
             removeTarget(item);
             item.becomeTarget(side, open, Owners.pile(item.account, item.book(), owners.piles()));
             return enter(item);
@@ -247,6 +257,11 @@ final class Matcher {
         if (item.price <= 0 || item.quantity <= 0) {
             return miss(item);
         }
+        if (anyRestricted && states.bars(item.instrument)) {
+            barred.add(item.instrument);
+            emit(cancelled, item, item.number, item.quantity);
+            return true;
+        }
         int makers = Books.opposite(item.side);
         long limit = Books.key(makers, item.price);
         if (books.bestBound(makers) <= limit) {
@@ -266,7 +281,7 @@ final class Matcher {
     }
 
     private void rest(Item item) {
-        int order = orders.create(item.account, item.number, item.side, item.quantity, item.key);
+        int order = orders.create(item.account, item.number, item.side | item.protection, item.quantity, item.key);
         long record = orders.edit(order);
         index.add(item.bucket, order, record);
         owners.add(item.pile, order, record);

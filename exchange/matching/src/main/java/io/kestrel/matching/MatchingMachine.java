@@ -1,5 +1,13 @@
 package io.kestrel.matching;
 
+import io.kestrel.protocol.Codec;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kestrel.protocol.MatchingCall;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Directive;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
@@ -44,28 +52,37 @@ public final class MatchingMachine implements Machine {
     private final RequestDecoder decoder = new RequestDecoder();
     private final int group;
     private final int sliceOrders;
-    private final Outboxes outboxes;
+    private final ReceiptWriter receipts;
+    private final BookStates states;
+    private final Silences silences;
+    private final Pull pull;
     private final Addresser addresser;
     private final Ticker ticker;
     private final Matcher matcher;
-    private final Map<String, Sender> senders = new HashMap<>();
+    private final Map<String, Integer> senders = new HashMap<>();
 
-    private record Sender(int omsGroup, Outbox receipts) {}
+    // Of the block or pull that is being applied. A block has no pullSequence.
+    private int omsGroup;
+    private long entryTimeMs;
+    private long pullSequence;
 
     public MatchingMachine(int group, Outboxes outboxes) {
         this(group, outboxes, Tuning.STANDARD);
     }
 
     MatchingMachine(int group, Outboxes outboxes, Tuning tuning) {
-        memory.since(LAYOUT_OF_RULES_5);
+        Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
+        states = new BookStates(sinceRules5);
+        silences = new Silences(sinceRules5);
         sliceOrders = tuning.sliceOrders();
         queues = new Queues(memory, tuning, ruleBook);
         this.group = group;
-        this.outboxes = outboxes;
+        receipts = new ReceiptWriter(group, outboxes, ruleBook);
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, addresser::write);
+        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write);
+ pull = new Pull(sinceRules5, queues, addresser);
     }
 
     @Override
@@ -77,35 +94,48 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
-        if (batch.size > 0) {
+        if (isPaused()) {
             throw new IllegalStateException("a block has come before the last one is finished");
         }
         if (block.count() > 0) {
-            Sender sender = senders.computeIfAbsent(stream, this::senderOf);
             long first = lastSequence.get(0) + 1;
             lastSequence.add(0, block.count());
+            begin(senders.computeIfAbsent(stream, Streams::source), timeMs);
             // First, because the orders are accepted however long they take to match.
-            Receipt receipt = new Receipt(sender.omsGroup, first, (int) block.count(), timeMs);
-            Receipt.CODEC.write(receipt, sender.receipts.begin(), ruleBook.isFirst() ? 1 : 2);
-            sender.receipts.end();
-            addresser.beginBlock(sender.omsGroup);
-            matcher.setTime(timeMs);
-            decoder.wrap(block.messages(), first);
+            receipts.confirm(omsGroup, first, (int) block.count(), timeMs);
+            decoder.wrap(block.messages(), first, ruleBook.hasRules5());
             resume();
         }
         return true;
     }
 
+    private void begin(int concerned, long timeMs) {
+        omsGroup = concerned;
+        entryTimeMs = timeMs;
+        addresser.beginBlock(concerned);
+        matcher.setTime(timeMs);
+    }
+
     @Override
     public boolean isPaused() {
-        return batch.size > 0;
+        return batch.size > 0 || pullSequence != 0;
     }
 
     @Override
     public void resume() {
         queues.effort.allow(sliceOrders);
+        if (pullSequence == 0) {
+            resumeBlock();
+        }
+        while (pullSequence != 0 && resumePull()) {
+            beginPull(entryTimeMs);
+        }
+    }
+
+    private void resumeBlock() {
         while (batch.size > 0 || decoder.hasMore()) {
             if (batch.size == 0) {
+                follow(decoder.takeDirective(), decoder.lastSequence());
                 decoder.fill(batch);
                 addresser.noteAccounts(batch);
                 matcher.begin();
@@ -115,11 +145,81 @@ public final class MatchingMachine implements Machine {
             }
         }
         addresser.endBlock(lastSequence.get(0));
+        silences.onBlock(omsGroup, decoder.hasProtected());
+        if (!matcher.barred.isEmpty()) {
+            // The sender may have missed the change, being new to this group or under older rules then.
+            matcher.barred.add(0);
+            matcher.barred.forEach(instrument -> tell(omsGroup, states.describe(instrument, 0)));
+            matcher.barred.clear();
+        }
     }
 
-    private Sender senderOf(String orders) {
-        int omsGroup = Streams.source(orders);
-        return new Sender(omsGroup, outboxes.named(Streams.receipts(group, omsGroup)));
+    private void follow(@Nullable Directive directive, long sequence) {
+        if (directive instanceof Directive.SetState wish) {
+            answer(wish.instrument(), wish.place(), states.set(wish, omsGroup, sequence));
+        } else if (directive instanceof Directive.Restrict wish) {
+            answer(wish.instrument(), wish.place(), states.restrict(wish, omsGroup, sequence));
+        } else if (directive instanceof Directive.Protect protect) {
+            pull.protect(protect);
+            silences.onBlock(omsGroup, true);
+        }
+    }
+
+    private void answer(int instrument, long place, boolean changed) {
+        tell(omsGroup, states.describe(instrument, place));
+        if (changed) {
+            knownGroups()
+                    .filter(other -> other != omsGroup)
+                    .forEach(other -> tell(other, states.describe(instrument, 0)));
+        }
+    }
+
+    private IntStream knownGroups() {
+        return IntStream.rangeClosed(1, Addressees.MAX_GROUP).filter(addresser::hasHeardFrom);
+    }
+
+    private void tell(int receiver, Notice notice) {
+        receipts.tell(receiver, notice, lastSequence.get(0) + 1, entryTimeMs);
+    }
+
+    private void beginPull(long timeMs) {
+        int lost = silences.takeLost();
+        pullSequence = lost == 0 ? 0 : lastSequence.get(0) + 1;
+        if (lost != 0) {
+            begin(lost, timeMs);
+            pull.begin(lost);
+        }
+    }
+
+    /** Returns false for a pause. A pull that finds no order takes no sequence, and writes nothing. */
+    private boolean resumePull() {
+        while (batch.size > 0 || pull.hasMore()) {
+            if (batch.size == 0) {
+                if (!pull.fill(batch, pullSequence)) {
+                    return false;
+                }
+                if (batch.size == 0) {
+                    break;
+                }
+                if (lastSequence.get(0) < pullSequence) {
+                    lastSequence.set(0, pullSequence);
+                    tell(omsGroup, new Notice.Pulled());
+                }
+                matcher.begin();
+            }
+            if (!matcher.run()) {
+                return false;
+            }
+        }
+        if (lastSequence.get(0) == pullSequence) {
+            addresser.endBlock(pullSequence);
+        }
+        return true;
+    }
+
+    /** The order-management groups whose {@link MatchingCall.Silence} the leader must log. */
+    public List<Integer> watchedGroups() {
+        return silences.watched();
     }
 
     @Override
@@ -135,6 +235,11 @@ public final class MatchingMachine implements Machine {
         if (BookCall.isOne(body)) {
             return BookCall.Page.CODEC.encode(
                     ticker.watch(BookCall.CODEC.decode(body).instrument(), timeMs));
+        }
+        if (Codec.isOfKind(body, MatchingCall.Silence.class)) {
+            silences.add((MatchingCall.Silence) MatchingCall.CODEC.decode(body));
+            beginPull(timeMs);
+            return new UnsafeBuffer(new byte[0]);
         }
         startRules(Rules.Start.CODEC.decode(body).version(), timeMs);
         return Rules.CODEC.encode(rules());
@@ -152,7 +257,12 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public void startRules(int version, long timeMs) {
+        boolean hadRules5 = ruleBook.hasRules5();
         ruleBook.start(version);
+        if (ruleBook.hasRules5() && !hadRules5) {
+            entryTimeMs = timeMs;
+            knownGroups().forEach(known -> tell(known, new Notice.Started()));
+        }
         if (ruleBook.hasRules5()) {
             memory.startLayout(LAYOUT_OF_RULES_5);
         } else if (ruleBook.hasRules4()) {

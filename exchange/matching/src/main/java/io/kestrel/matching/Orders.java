@@ -16,6 +16,9 @@ final class Orders extends RecordSlab {
     /** No order. It is closed and in no book. Its links take the stores that would otherwise need a jump to avoid. */
     static final int NONE = Pool.NONE;
 
+    /** Beside an order's side: it is pulled if its order-management group falls silent. */
+    static final int PROTECTED = 1 << 30;
+
     private static final int RECORD_BYTES = 32;
 
     // Ints. The first two together are the order's short name.
@@ -25,7 +28,7 @@ final class Orders extends RecordSlab {
     /** The open lots; or, if they or the request number need over 31 bits, minus the record that holds both. */
     private static final int QUANTITY = 2;
 
-    /** With the sign bit set once the order is in a ring. */
+    /** With {@link #PROTECTED}, and with the sign bit set once the order is in a ring. */
     private static final int SIDE = 3;
 
     private static final int PLACE = 4;
@@ -65,7 +68,7 @@ final class Orders extends RecordSlab {
         return getLong(view(order), ACCOUNT / 2);
     }
 
-    /** The caller then places and links it. The key is only for the digest. */
+    /** The caller then places and links it. The side may come with {@link #PROTECTED}. The key is only for the digest. */
     int create(int account, long request, int side, long quantity, long key) {
         long name = shortName(account, request);
         long narrow = (request | quantity) >>> 31 == 0 ? quantity : widen(request, quantity);
@@ -108,7 +111,12 @@ final class Orders extends RecordSlab {
     }
 
     int side(int order) {
-        return getInt(view(order), SIDE) & Integer.MAX_VALUE;
+        return getInt(view(order), SIDE) & (PROTECTED - 1);
+    }
+
+    /** {@link #PROTECTED} or zero. */
+    int protection(int order) {
+        return getInt(view(order), SIDE) & PROTECTED;
     }
 
     int book(int order) {

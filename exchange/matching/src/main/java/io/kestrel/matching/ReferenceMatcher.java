@@ -1,5 +1,8 @@
 package io.kestrel.matching;
 
+import java.util.function.IntPredicate;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
@@ -40,6 +43,8 @@ public final class ReferenceMatcher {
 
     private record Owner(int instrument, int account) {}
 
+    private record Setting(TradingState state, long sequence, int omsGroup, boolean eased) {}
+
     private static final class Order {
         final OrderId id;
         final boolean buy;
@@ -47,6 +52,7 @@ public final class ReferenceMatcher {
         final long sequence;
         long open;
         long filled;
+        boolean isProtected;
 
         Order(OrderId id, boolean buy, long price, long open, long sequence) {
             this.id = id;
@@ -60,12 +66,20 @@ public final class ReferenceMatcher {
     private final Map<OrderId, Order> open = new HashMap<>();
     private final Map<Side, NavigableSet<Order>> sides = new HashMap<>();
     private final Map<Owner, Set<Order>> owned = new HashMap<>();
+    private final Map<Integer, List<Setting>> settings = new HashMap<>();
     private List<Result> results = List.of();
     private long sequence;
+    private boolean marked;
 
     /** Applies a request and returns its results. Sequences must rise from call to call. */
     public List<Result> apply(long sequence, Request request) {
+        return apply(sequence, request, false);
+    }
+
+    /** The same for one that may have the mark {@link Directive#PROTECTED}. */
+    public List<Result> apply(long sequence, Request request, boolean isMarked) {
         this.sequence = sequence;
+        marked = isMarked;
         results = new ArrayList<>();
         Order target = open.get(new OrderId(request.instrument, request.account, request.target));
         if (request.action == Action.NEW) {
@@ -85,6 +99,47 @@ public final class ReferenceMatcher {
                 enter(request);
             }
         }
+        return results;
+    }
+
+    /** Applies an order-management group's directive, which has no results. */
+    public void follow(long sequence, int omsGroup, Directive directive) {
+        if (directive instanceof Directive.SetState wish) {
+            boolean eases = state(wish.instrument()).isStricterThan(wish.state());
+            boolean undoesUnseen = settings.getOrDefault(wish.instrument(), List.of()).stream()
+                    .anyMatch(old -> old.omsGroup != omsGroup && old.sequence > wish.seenVersion() && (eases || old.eased));
+            if (!undoesUnseen && (eases || wish.state() != TradingState.OPEN)) {
+                set(wish.instrument(), new Setting(wish.state(), sequence, omsGroup, eases));
+            }
+        } else if (directive instanceof Directive.Restrict wish) {
+            set(wish.instrument(), new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false));
+        } else if (directive instanceof Directive.Protect protect) {
+            for (Order order : open.values()) {
+                order.isProtected |= order.id.account == protect.account() && order.id.request <= protect.throughRequest();
+            }
+        }
+    }
+
+    private void set(int instrument, Setting setting) {
+        settings.computeIfAbsent(instrument, first -> new ArrayList<>()).add(setting);
+    }
+
+    /** An instrument's own, or the venue's for 0. */
+    public TradingState state(int instrument) {
+        List<Setting> history = settings.get(instrument);
+        return history == null ? TradingState.OPEN : history.get(history.size() - 1).state;
+    }
+
+    /** Cancels the protected orders of a lost group's accounts. */
+    public List<Result> pull(long sequence, IntPredicate isLost) {
+        this.sequence = sequence;
+        results = new ArrayList<>();
+        sides.keySet().stream()
+                .sorted(Comparator.comparingInt(Side::instrument).thenComparing(Side::buy))
+                .flatMap(side -> side(side.instrument, side.buy).stream())
+                .filter(order -> order.isProtected && isLost.test(order.id.account))
+                .toList()
+                .forEach(this::cancel);
         return results;
     }
 
@@ -130,6 +185,7 @@ public final class ReferenceMatcher {
             remove(order);
             Order moved = new Order(order.id, order.buy, request.price, lots, sequence);
             moved.filled = order.filled;
+            moved.isProtected = order.isProtected;
             enter(moved, request.tif);
         }
     }
@@ -140,6 +196,11 @@ public final class ReferenceMatcher {
     }
 
     private void enter(Order taker, TimeInForce tif) {
+        if (state(0) != TradingState.OPEN || state(taker.id.instrument) != TradingState.OPEN) {
+            emit(Result.Kind.CANCELLED, taker.id, taker.open);
+            return;
+        }
+        taker.isProtected |= marked;
         NavigableSet<Order> makers = side(taker.id.instrument, !taker.buy);
         boolean mayTrade = tif == TimeInForce.FOK ? canFill(taker, makers) : tif != TimeInForce.POST;
         while (mayTrade && taker.open > 0 && !makers.isEmpty() && trades(taker, makers.first())) {

@@ -1,26 +1,52 @@
 package io.kestrel.matching;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Directive;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Request;
 import org.agrona.DirectBuffer;
 
-/** Turns a block into batches. */
+/** Turns a block into batches. A {@link Directive} ends a batch. */
 final class RequestDecoder {
     private final Request request = new Request();
     private final PaddedCopy block = new PaddedCopy();
     private int position;
     private long sequence;
+    private boolean hasRules5;
+    private int protections;
+    private @Nullable Directive directive;
 
     /** Copies the messages, which may then outlive their entry of the log. */
-    void wrap(DirectBuffer messages, long firstSequence) {
+    void wrap(DirectBuffer messages, long firstSequence, boolean underRules5) {
+ hasRules5 = underRules5;
+ protections = 0;
         block.copy(messages);
         position = 0;
         sequence = firstSequence;
     }
 
     boolean hasMore() {
-        return position < block.length();
+        return position < block.length() || directive != null;
+    }
+
+    /** Whether any of the block's requests so far was marked as protected. */
+    boolean hasProtected() {
+        return protections != 0;
+    }
+
+    /** The one that ended the last batch, if any. Take it before the next. */
+    @Nullable
+    Directive takeDirective() {
+        Directive taken = directive;
+        directive = null;
+        return taken;
+    }
+
+    /** Of the last message that was read. */
+    long lastSequence() {
+        return sequence - 1;
     }
 
     void fill(Batch batch) {
@@ -29,22 +55,35 @@ final class RequestDecoder {
         Item[] items = batch.items;
         int at = position;
         int size = 0;
+        int mark = hasRules5 ? Orders.PROTECTED : 0;
+ int marks = 0;
         while (at < limit && size < items.length) {
             int start = at + 1;
             at = start + (from[at] & 0xFF);
             Item item = items[size];
             item.sequence = sequence++;
             if (item.read(from, start, at) || readAny(start, at, item)) {
+                // Directive.PROTECTED is the byte's sign.
+                item.protection = from[start] & mark;
+                marks |= item.protection;
                 size++;
+            } else if (directive != null) {
+                break;
             }
         }
+        protections |= marks;
         position = at;
         batch.size = size;
     }
 
     private boolean readAny(int start, int end, Item item) {
         try {
-            item.set(request.read(block.reader(start, end)));
+            Reader message = block.reader(start, end);
+            if (hasRules5 && Directive.isOne(message)) {
+                directive = Directive.CODEC.read(message);
+                return false;
+            }
+            item.set(request.read(message));
             return true;
         } catch (MalformedException e) {
             // It names nobody to answer, and throwing would stop every replica here. It keeps its sequence number.

@@ -34,7 +34,11 @@ final class RuleBook {
     }
 
     Rules rules() {
-        return new Rules(KNOWN, (int) Math.max(1, started.get(0)));
+        return new Rules(KNOWN, started());
+    }
+
+    int started() {
+        return (int) Math.max(1, started.get(0));
     }
 
     boolean isFirst() {

@@ -1,5 +1,10 @@
 package io.kestrel.matching;
 
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.util.Optional;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Directive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.BookCall;
@@ -23,6 +28,39 @@ class MatchingPropertiesTest {
         for (int block = 0; block < 150; block++) {
             venue.trade(flow.nextBlock());
         }
+    }
+
+    @Property(tries = 60, seed = "3", shrinking = ShrinkingMode.OFF)
+    void haltsAndPullsGiveTheReferenceResultsWhereverTheyPause(@ForAll long seed) {
+        assertThat(IntStream.range(0, 3).mapToLong(tuning -> digestAfterHaltsAndPulls(seed, tuning)).distinct())
+                .hasSize(1);
+    }
+
+    private static long digestAfterHaltsAndPulls(long seed, int tuning) {
+        Venue venue = new Venue();
+        for (int skipped = 0; skipped < tuning; skipped++) {
+            venue.machine = venue.newMachine();
+            venue.machine.startRules(RuleBook.KNOWN, 0);
+        }
+        RandomFlow flow = new RandomFlow(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int block = 1; block <= 100; block++) {
+            venue.tradeDirected(flow.nextBlock(), request -> random.nextBoolean(), request -> {
+                int instrument = random.nextBoolean() ? 0 : request.instrument;
+                return Optional.ofNullable(
+                        switch (random.nextInt(300)) {
+                            case 0 -> new Directive.SetState(instrument, TradingState.HALTED, 0, 1);
+                            case 1 -> new Directive.Restrict(instrument, TradingState.CANCEL_ONLY, 1);
+                            case 2 -> new Directive.Protect(request.account, request.number - 1);
+                            case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 -> new Directive.SetState(instrument, TradingState.OPEN, 0, 1);
+                            default -> null;
+                        });
+            });
+            if (block % 50 == 0) {
+                venue.loseGroup();
+            }
+        }
+        return venue.machine.digest();
     }
 
     @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)

@@ -1,5 +1,9 @@
 package io.kestrel.matching;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import io.kestrel.protocol.MatchingCall;
+import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +78,49 @@ final class Venue {
 
     List<String> apply(MatchingMachine target, List<Request> requests) {
         target.onBlock("orders-1-1", block(requests), 0);
+        return finish(target);
+    }
+
+    /** Like {@link #trade}, for a block in which some requests are marked, and some are followed by a directive. */
+    void tradeDirected(List<Request> requests, Predicate<Request> marks, Function<Request, Optional<Directive>> after) {
+        List<Result> expected = new ArrayList<>();
+        Writer out = new Writer();
+        long before = sequence;
+        for (Request request : requests) {
+            request.totalBefore = reference.totalQuantity(request.instrument, request.account, request.target);
+            boolean marked = marks.test(request);
+            expected.addAll(reference.apply(++sequence, request, marked));
+            Writer plain = new Writer();
+            request.write(plain);
+            out.beginMessage()
+                    .u8(plain.view().getByte(0) | (marked ? Directive.PROTECTED : 0))
+                    .bytes(plain.view(), 1, plain.length() - 1)
+                    .endMessage();
+            after.apply(request).ifPresent(directive -> {
+                reference.follow(++sequence, 1, directive);
+                Directive.CODEC.write(directive, out.beginMessage()).endMessage();
+            });
+        }
+        machine.onBlock("orders-1-1", Block.of(Position.START, (int) (sequence - before), out.view()), 0);
+        requireResults(expected);
+    }
+
+    /** Logs silence until the group's orders are pulled, and checks that both agree on those. */
+    void loseGroup() {
+        List<Result> expected = reference.pull(sequence + 1, account -> true);
+        sequence += expected.isEmpty() ? 0 : 1;
+        while (!machine.watchedGroups().isEmpty()) {
+            machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Silence(List.of(1), 1_000)), 0);
+        }
+        requireResults(expected);
+    }
+
+    private void requireResults(List<Result> expected) {
+        assertThat(finish(machine)).isEqualTo(expected.stream().map(Venue::describe).toList());
+        assertThat(machine.restingOrders()).isEqualTo(reference.restingOrders());
+    }
+
+    private List<String> finish(MatchingMachine target) {
         while (target.isPaused()) {
             pauses++;
             target.resume();

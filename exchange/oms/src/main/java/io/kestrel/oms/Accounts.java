@@ -81,6 +81,8 @@ final class Accounts {
     private static final int IN_DOUBT = 16;
     /** The first to log in held none of those reports, but another program may. Only under the fourth rules. */
     private static final int OTHERS_IN_DOUBT = 32;
+    /** The latest session has asked for cancel-on-disconnect itself. Only under the fifth rules. */
+    static final int MARKS_ORDERS = 64;
 
     final UsedIds used = new UsedIds();
 

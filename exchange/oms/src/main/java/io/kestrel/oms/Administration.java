@@ -134,7 +134,7 @@ final class Administration {
     }
 
     private List<Change.Event> openingStreams(List<Change.Event> listed) {
-        matching.openStreams();
+        matching.openNewStreams();
         return listed;
     }
 
@@ -147,6 +147,9 @@ final class Administration {
                 trading.state() == TradingState.OPEN && state.venue.isRetired(instrument),
                 "instrument " + instrument + " is retired, because its tick and lot contradict its assets' units");
         state.venue.setState(instrument, trading.state());
+        if (!trading.admissionFirst() || trading.state() == TradingState.OPEN) {
+            matching.states.ask(instrument);
+        }
     }
 
     private void addAccounts(AccountRange range) {

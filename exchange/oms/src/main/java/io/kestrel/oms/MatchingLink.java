@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Action;
@@ -27,6 +28,9 @@ final class MatchingLink {
     /** With more orders than this being cancelled, any matching group is taken to have some. */
     static final int MAX_CANCELLING_READ = 64;
 
+    final TradingStates states;
+    final Protection protection;
+
     private final int omsGroup;
     private final OmsState state;
     private final Outboxes outboxes;
@@ -50,6 +54,34 @@ final class MatchingLink {
         this.state = state;
         this.outboxes = outboxes;
         amend.action = Action.AMEND;
+        states = new TradingStates(state, this);
+        protection = new Protection(state, this);
+    }
+
+    void startRules5() {
+        protection.startRules5();
+        state.venue.matchingGroups().forEach(this::handOver);
+    }
+
+    /** Tells a group what it enforces from the fifth rules on. Either side may start them first, so both starts come here. */
+    void handOver(int group) {
+        states.handOver(group);
+        protection.handOver(group);
+    }
+
+    /** After a listing, which may have given a matching group its first instrument. */
+    void openNewStreams() {
+        List<Integer> added =
+                state.venue.matchingGroups().stream().filter(group -> orders[group] == null).toList();
+        openStreams();
+        added.forEach(states::handOverVenue);
+    }
+
+    void direct(int group, Directive directive) {
+        Outbox outbox = requireNonNull(orders[group]);
+        Directive.CODEC.write(directive, outbox.begin());
+        outbox.end();
+        state.sent.add(group, Pool.NONE, 0);
     }
 
     /** Makes sure that there is an orders stream for each matching group that has an instrument. */
@@ -61,10 +93,14 @@ final class MatchingLink {
     }
 
     /** Sends a trader's request on, in the bytes that it came in unless it is an amend. Returns its place among all sent to the group. */
-    long forward(int group, Incoming request, byte[] batch) {
+    long forward(int group, Incoming request, byte[] batch, long accountAddress) {
         Outbox outbox = requireNonNull(orders[group]);
         if (request.action() == Incoming.AMEND) {
             writeAmend(request, outbox.begin());
+        } else if (Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS)) {
+            outbox.begin()
+                    .u8(batch[request.start] | Directive.PROTECTED)
+                    .bytes(batch, request.start + 1, request.end - request.start - 1);
         } else {
             outbox.begin().bytes(batch, request.start, request.end - request.start);
         }

@@ -64,7 +64,7 @@ public final class OmsMachine implements Machine {
         this.group = group;
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes);
-        receipts = new Receipts(group, state, reporter);
+        receipts = new Receipts(group, state, reporter, matching);
         sessions = new Sessions(state, matching, reporter);
         Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
@@ -75,7 +75,7 @@ public final class OmsMachine implements Machine {
         administration = new Administration(state, treasury, sessions, matching, changes);
         opening = new Opening(state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
-        queries = new Queries(group, state, receipts, reporter, treasury);
+        queries = new Queries(group, state, receipts, reporter, treasury, matching.states);
     }
 
     /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */
@@ -225,6 +225,9 @@ public final class OmsMachine implements Machine {
         if (call instanceof OmsCall.KeepConsumers && !state.venue.hasRules4()) {
             return "keeping consumers needs version 4 of the rules";
         }
+        if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
+            return "restricting the books needs version 5 of the rules";
+        }
         return isRevoked(caller) ? "this key is revoked" : CallRules.objection(caller, query, call);
     }
 
@@ -255,6 +258,8 @@ public final class OmsMachine implements Machine {
             sessions.onTick(tick);
         } else if (call instanceof OmsCall.KeepConsumers keep && state.venue.hasRules4()) {
             reply = state.busConsumers.keep(keep, state.venue.hasRules5());
+        } else if (call instanceof OmsCall.RestrictBooks restrict) {
+            matching.states.askIfRestricted(restrict.instrument());
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         }
@@ -298,6 +303,9 @@ public final class OmsMachine implements Machine {
         } else if (before < 3 && version >= 3) {
             closings.beginMarks(timeMs);
         }
+        if (before < 5 && version >= 5) {
+            matching.startRules5();
+        }
     }
 
     @Override
@@ -328,6 +336,9 @@ public final class OmsMachine implements Machine {
         // Every leader's first entry comes here, so nothing has changed since a restore.
         if (state.venue.hasRules2()) {
             boolean restored = state.venue.takeRestored();
+            if (restored) {
+                state.venue.matchingGroups().forEach(matching.states::handOverVenue);
+            }
             if (restored || forced) {
                 opening.start(restored ? Change.Cause.RESTORE : Change.Cause.FORCED_ADMISSION, timeMs);
             }

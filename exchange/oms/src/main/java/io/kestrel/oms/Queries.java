@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.TradingState;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
@@ -38,8 +39,10 @@ final class Queries {
     private final Reporter reporter;
     private final Treasury treasury;
     private final TotalsScan totals;
+    private final TradingStates states;
 
-    Queries(int group, OmsState state, Receipts receipts, Reporter reporter, Treasury treasury) {
+    Queries(int group, OmsState state, Receipts receipts, Reporter reporter, Treasury treasury, TradingStates states) {
+ this.states = states;
         this.group = group;
         this.state = state;
         this.receipts = receipts;
@@ -112,7 +115,7 @@ final class Queries {
                 venue.get(Venue.SKIPPED_ITEMS),
                 venue.get(Venue.STRAY_RESULTS),
                 state.auditTrail.size() + 1,
-                List.of());
+                venue.matchingGroups().stream().map(states::describe).toList());
     }
 
     private OmsReply instruments(int afterId) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.PaddedCopy;
@@ -20,6 +21,7 @@ final class Receipts {
     private final int omsGroup;
     private final OmsState state;
     private final Reporter reporter;
+    private final MatchingLink matching;
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
@@ -34,7 +36,8 @@ final class Receipts {
     private int unanswered;
     private long timeMs;
 
-    Receipts(int omsGroup, OmsState state, Reporter reporter) {
+    Receipts(int omsGroup, OmsState state, Reporter reporter, MatchingLink matching) {
+ this.matching = matching;
         this.omsGroup = omsGroup;
         this.state = state;
         this.reporter = reporter;
@@ -42,7 +45,7 @@ final class Receipts {
     }
 
     boolean hasSentTo(int group) {
-        return through(group) > 0 || state.sent.waiting(group) > 0;
+        return (through(group) > 0 || state.sent.waiting(group) > 0) && !matching.states.hasOnlyAsked(group);
     }
 
     /** The last sequence that a matching group has acknowledged. */
@@ -87,6 +90,19 @@ final class Receipts {
             nextSequence = receipt.firstSequence();
             unanswered = receipt.count();
             timeMs = receipt.timeMs();
+            if (receipt.rules() == 0) {
+                matching.states.onPassedOver(matchingGroup, receipt.count());
+            } else if (receipt.count() == 0 && state.venue.hasRules5()) {
+                onNotice(Notice.CODEC.read(message));
+            }
+        }
+    }
+
+    private void onNotice(Notice notice) {
+        if (notice instanceof Notice.State told) {
+            matching.states.onNotice(matchingGroup, told);
+        } else if (notice instanceof Notice.Started) {
+            matching.handOver(matchingGroup);
         }
     }
 

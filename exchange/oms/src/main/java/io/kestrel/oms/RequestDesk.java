@@ -69,7 +69,7 @@ final class RequestDesk {
                     : changeOrders(accountAddress, request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
-            long place = matching.forward(group, request, batch);
+            long place = matching.forward(group, request, batch, accountAddress);
             windows.record(accountAddress, request, ResendWindows.foreseen(group, place));
         } else if (request.cancelsEverywhere() && venue.hasRules2()) {
             cancelEverywhere(accountAddress, request, timeMs);

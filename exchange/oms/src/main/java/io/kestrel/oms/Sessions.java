@@ -216,6 +216,7 @@ final class Sessions {
         accounts.setDetail(slot, Accounts.GATEWAY, login.gateway);
 
         accounts.setFlag(slot, Accounts.CANCEL_ON_DISCONNECT, cancels);
+        matching.protection.onLogin(slot, asks);
         accounts.setFlag(slot, Accounts.RESTORED, false);
         windows.open(slot);
         if (cancels) {

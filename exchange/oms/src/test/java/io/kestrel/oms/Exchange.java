@@ -85,6 +85,10 @@ final class Exchange {
         return this;
     }
 
+    MatchingMachine matcher(int group) {
+        return matchers.get(group - 1);
+    }
+
     Exchange startRules2() {
         return startRules(2);
     }

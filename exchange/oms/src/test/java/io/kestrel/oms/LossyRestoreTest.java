@@ -25,19 +25,7 @@ class LossyRestoreTest {
     void theGroupIsHaltedAndRefusesEveryRevokedKeyBeforeItsFirstEntry() throws IOException {
         TestOms oms = new TestOms(1);
         oms.apply(new OmsChange.Revoke(BEFORE));
-        var bytes = new ByteArrayOutputStream();
-        Image image = oms.machine.image();
-        for (boolean more = true; more; ) {
-            byte[] piece = new byte[1 << 16];
-            ByteBuffer chunk = ByteBuffer.wrap(piece);
-            more = image.writeTo(chunk);
-            bytes.write(piece, 0, chunk.position());
-        }
-        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(SINCE, BEFORE))))
-                .byteArray());
-
-        oms.machine = new OmsMachine(1, stream -> new TestStream());
-        oms.machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
+        oms.restoreWithLoss(SINCE, BEFORE);
 
         assertThat(oms.query(new OmsCall.GetVenue(), OmsReply.Venue.class).state())
                 .isEqualTo(TradingState.HALTED);

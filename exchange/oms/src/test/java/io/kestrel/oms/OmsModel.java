@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Notice;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,13 +126,16 @@ final class OmsModel {
         /** The orders through this request are cancelled when the session ends. */
         long guardedThrough;
 
+        boolean marks;
+        long toldThrough;
         long cancelledThrough;
         boolean stopped;
     }
 
     private record Place(int group, long sequence) {}
 
-    final Map<Integer, TradingState> states = new HashMap<>();
+    private record Setting(int instrument, int matchingGroup) {}
+
     final List<String> trades = new ArrayList<>();
     /** How often an order was amended with fills behind it and another change ahead. */
     int amendedAfterFills;
@@ -144,6 +148,9 @@ final class OmsModel {
     private final Map<Integer, Deque<Entry>> waiting = new HashMap<>();
     private final Map<Place, Entry> sequenced = new HashMap<>();
     private final List<Report> reports = new ArrayList<>();
+    private final Map<Integer, TradingState> states = new HashMap<>();
+    private final Map<Setting, TradingState> inMatching = new HashMap<>();
+    private final List<Setting> asked = new ArrayList<>();
 
     OmsModel(Exchange exchange, int group, List<Market> markets, int rules) {
         this.rules = rules;
@@ -198,6 +205,16 @@ final class OmsModel {
     /** Logs in with a token above all earlier ones of the same client, and returns it. */
     long login(int id, int options) {
         Account account = account(id);
+        boolean marks = rules >= 5 && (options & Submission.CANCEL_ON_DISCONNECT) != 0;
+        if (marks && !account.marks) {
+            openOrders(id).stream()
+                    .filter(order -> order.request() > Math.max(account.toldThrough, account.cancelledThrough))
+                    .map(order -> exchange.matchingGroupOf(order.instrument()))
+                    .distinct()
+                    .forEach(this::direct);
+            account.toldThrough = lastRequest(id);
+        }
+        account.marks = marks;
         account.live = true;
         account.guardedThrough = (options & Submission.CANCEL_ON_DISCONNECT) != 0
                 ? Long.MAX_VALUE
@@ -355,6 +372,43 @@ final class OmsModel {
         boolean funded = available(amend.account, order.asset()).signum() >= 0;
         order.changes.removeLast();
         return funded;
+    }
+
+    void setState(int instrument, TradingState state) {
+        states.put(instrument, state);
+        for (Setting setting : rules >= 5 ? settingsOf(instrument) : List.<Setting>of()) {
+            inMatching.put(setting, state);
+            asked.add(setting);
+            direct(setting.matchingGroup);
+        }
+    }
+
+    void onNotice(int matchingGroup, Notice.State notice) {
+        Setting setting = new Setting(notice.instrument(), matchingGroup);
+        if (notice.answers() != 0) {
+            assertThat(asked.remove(setting)).isTrue();
+        }
+        if (!asked.contains(setting)) {
+            inMatching.put(setting, notice.state());
+            states.put(
+                    setting.instrument,
+                    settingsOf(setting.instrument).stream()
+                            .map(each -> inMatching.getOrDefault(each, TradingState.OPEN))
+                            .reduce(TradingState.OPEN, TradingState::stricter));
+        }
+    }
+
+    private List<Setting> settingsOf(int instrument) {
+        return IntStream.rangeClosed(1, markets.size())
+                .filter(each -> instrument == 0 || each == instrument)
+                .mapToObj(each -> new Setting(instrument, exchange.matchingGroupOf(each)))
+                .distinct()
+                .toList();
+    }
+
+    /** A directive takes a place in the queue, as a request of the group's own does. */
+    private void direct(int matchingGroup) {
+        send(new Entry(new Request()), matchingGroup);
     }
 
     private void send(Entry entry, int matchingGroup) {

@@ -1,5 +1,7 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.OmsModel.Market;
@@ -186,7 +188,7 @@ class OmsModelTest {
                 case 3 -> {
                     int instrument = random.nextInt(Exchange.INSTRUMENTS + 1);
                     TradingState state = random.nextInt(3) == 0 ? any(TradingState.values()) : TradingState.OPEN;
-                    model.states.put(instrument, state);
+                    model.setState(instrument, state);
                     oms.apply(new OmsChange.SetTrading(instrument, state));
                 }
                 default -> {
@@ -274,8 +276,14 @@ class OmsModelTest {
         private void deliverReceipts(TestOms oms, int matchingGroup, int limit) {
             Block block = exchange.deliver(Streams.receipts(matchingGroup, oms.group), oms, limit)
                     .orElseThrow();
-            TestStream.decode(block, Receipt.CODEC::read)
-                    .forEach(receipt -> model(oms).onReceipt(matchingGroup, receipt));
+            Reader message = new Reader();
+            for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
+                Receipt receipt = Receipt.read(message);
+                model(oms).onReceipt(matchingGroup, receipt);
+                if (receipt.count() == 0 && Notice.CODEC.read(message) instanceof Notice.State notice) {
+                    model(oms).onNotice(matchingGroup, notice);
+                }
+            }
         }
 
         private void deliverResults(TestOms oms, int matchingGroup, int limit) {

@@ -221,6 +221,21 @@ final class TestOms {
         return !more;
     }
 
+    /** Goes on from its own image, as a restore with {@code --accept-data-loss} would. */
+    void restoreWithLoss(Identity... revoked) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        Image image = machine.image();
+        byte[] piece = new byte[1 << 16];
+        for (boolean more = true; more; ) {
+            ByteBuffer chunk = ByteBuffer.wrap(piece);
+            more = image.writeTo(chunk);
+            bytes.write(piece, 0, chunk.position());
+        }
+        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(revoked)))).byteArray());
+        machine = new OmsMachine(group, outboxes(streams));
+        machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
+    }
+
     private void restore(Snapshot from) {
         OmsMachine restored = new OmsMachine(group, outboxes(from.streams));
         try {

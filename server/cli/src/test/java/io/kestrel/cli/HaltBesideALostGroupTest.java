@@ -1,5 +1,8 @@
 package io.kestrel.cli;
 
+import java.util.List;
+import java.time.Duration;
+import io.kestrel.operations.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.OmsClient;
@@ -15,28 +18,52 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HaltBesideALostGroupTest {
+    private static final OmsChange HALT = new OmsChange.SetTrading(0, TradingState.HALTED);
+
     @TempDir
     Path dir;
 
     @Test
-    void theOtherGroupIsReachedBeforeTheLostOneHasBeenGivenUp() throws IOException, InterruptedException {
+    void theOtherGroupAndTheBooksAreHaltedBeforeTheLostOneHasBeenGivenUp() throws Exception {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --oms-groups 2");
                 Cluster cluster = local.open()) {
             local.ok("add-accounts --from 1001 --to 1001 --oms-group 2");
-            Venue venue = cluster.venue();
+            Venue venue = cluster.venue().within(Duration.ofHours(1));
             OmsClient second = venue.groups().get(1);
             local.ok("stop oms-1-a");
 
-            Future<?> lost = inBackground(() -> venue.groups().get(0).venue());
-            Future<?> halt =
-                    inBackground(() -> venue.changeEverywhere(new OmsChange.SetTrading(0, TradingState.HALTED)));
-            assertThat(venue.holderOf(1001)).isSameAs(second);
-            while (second.venue().state() != TradingState.HALTED && !lost.isDone()) {
-                Thread.sleep(20);
-            }
-
-            assertThat(lost).isNotDone();
+            Future<?> halt = inBackground(() -> venue.changeEverywhere(HALT));
+            assertThat(inBackground(() -> assertThat(venue.holderOf(1001)).isSameAs(second)))
+                    .succeedsWithin(TestCluster.PATIENCE);
+            assertThat(Await.until(TestCluster.PATIENCE, () -> second.venue().matching().get(0).version() > 0)).isTrue();
+            assertThat(second.venue().state()).isEqualTo(TradingState.HALTED);
             assertThat(halt).isNotDone();
+
+            local.ok("start oms-1-a");
+            assertThat(halt).succeedsWithin(TestCluster.PATIENCE);
+        }
+    }
+
+    @Test
+    void withoutAMatchingGroupAHaltClosesAdmissionAndFailsWithItsName() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --oms-groups 2 --matching-groups 2");
+                Cluster cluster = local.open()) {
+            Venue venue = cluster.venue();
+            local.ok("stop matching-2-a");
+            local.ok("halt --instrument 1");
+
+            Run halt = local.run("halt");
+            assertThat(halt.exit()).isEqualTo(1);
+            assertThat(halt.err()).contains("waiting for matching-2").doesNotContain("matching-1");
+            assertThat(venue.groups()).allMatch(oms -> oms.listing(2).state() == TradingState.HALTED);
+
+            local.ok("start matching-2-a");
+            for (int round = 0; round < 20; round++) {
+                for (TradingState state : List.of(TradingState.HALTED, TradingState.CANCEL_ONLY, TradingState.OPEN)) {
+                    venue.changeEverywhere(new OmsChange.SetTrading(0, state));
+                    assertThat(venue.groups()).allMatch(oms -> oms.listing(2).state() == state);
+                }
+            }
         }
     }
 

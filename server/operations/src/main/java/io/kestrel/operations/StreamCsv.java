@@ -1,5 +1,7 @@
 package io.kestrel.operations;
 
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Change;
@@ -126,7 +128,26 @@ public final class StreamCsv {
         field(row, trade.sellerRequest, detailed);
     }
 
+    /** In the columns of a request. */
+    private void directive(StringBuilder row, Directive directive) {
+        if (directive instanceof Directive.Protect protect) {
+            row.append(protect.account()).append(",0,protect,0,,,,,").append(protect.throughRequest());
+        } else if (directive instanceof Directive.SetState set) {
+            state(row, set.state(), set.instrument());
+        } else if (directive instanceof Directive.Restrict restrict) {
+            state(row, restrict.state(), restrict.instrument());
+        }
+    }
+
+    private void state(StringBuilder row, TradingState state, int instrument) {
+        row.append("0,0,").append(label(state)).append(',').append(instrument).append(",,,,,");
+    }
+
     private void order(StringBuilder row) {
+        if (Directive.isOne(message)) {
+            directive(row, Directive.CODEC.read(message));
+            return;
+        }
         boolean enters = request.read(message).entersOrder();
         row.append(request.account);
         field(row, request.number);

@@ -1,5 +1,6 @@
 package io.kestrel.operations;
 
+import java.time.Duration;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
@@ -45,6 +46,17 @@ public final class Venue {
         this.matchingGroups = config.groups("matching");
     }
 
+    private Venue(Venue other, Duration limit) {
+        logged = other.logged;
+        groups = other.groups.stream().map(group -> group.within(limit)).toList();
+        matchingGroups = other.matchingGroups;
+    }
+
+    /** The same venue with another limit on each call to order management. */
+    public Venue within(Duration limit) {
+        return new Venue(this, limit);
+    }
+
     public List<OmsClient> groups() {
         return groups;
     }
@@ -85,33 +97,16 @@ public final class Venue {
         return holderOf(transfer.movements().get(0).account()).transfer(transfer, groups);
     }
 
-    /** Goes to all groups at once, since a halt must reach those that it can without waiting for a lost one. If it fails, send it again. */
+    /** A halt reaches the groups that it can without waiting for a lost one, and returns once no further trade can be made. If it fails, send it again. */
     public void changeEverywhere(OmsChange change) {
         boolean restricts = change instanceof OmsChange.Revoke
                 || (change instanceof OmsChange.SetTrading trading && trading.state() != TradingState.OPEN);
         if (restricts) {
-            changeInEach(change);
+            new Broadcast(groups, CALLS).send(change);
             logged.requireInFileAfterActing();
         } else {
             logged.requireInFile();
-            changeInEach(change);
-        }
-    }
-
-    private void changeInEach(OmsChange change) {
-        var changes = groups.stream()
-                .map(group -> CALLS.submit(() -> group.change(change)))
-                .toList();
-        List<String> failures = new ArrayList<>();
-        for (int i = 0; i < groups.size(); i++) {
-            try {
-                Waiting.forResult(changes.get(i));
-            } catch (KestrelException e) {
-                failures.add("oms-" + (i + 1) + ": " + e.getMessage());
-            }
-        }
-        if (!failures.isEmpty()) {
-            throw new KestrelException(String.join("\n", failures));
+            new Broadcast(groups, CALLS).send(change);
         }
     }
 

@@ -1,5 +1,11 @@
 package io.kestrel.operations;
 
+import java.util.function.Consumer;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Receipt;
 import static io.kestrel.protocol.TradingState.CANCEL_ONLY;
 import static io.kestrel.protocol.TradingState.HALTED;
 import static io.kestrel.protocol.TradingState.OPEN;
@@ -44,6 +50,9 @@ class NewcomersTest {
     private final Keys keys = new Keys(Keys.newClusterSecret());
     private final EventLoop loop = EventLoop.server("oms", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
     private final Connections connections = new Connections(keys.issue(OPERATOR), Tls.NONE);
+    private final EventLoop rivalLoop = EventLoop.server("rival", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
+    private final Connections rivalConnections = new Connections(keys.issue(OPERATOR), Tls.NONE);
+    private final ExecutorService threads = Executors.newCachedThreadPool();
     private final AtomicInteger calls = new AtomicInteger();
     private final Group first;
     private final Group added;
@@ -58,6 +67,9 @@ class NewcomersTest {
     void close() {
         connections.close();
         loop.close();
+        rivalConnections.close();
+ rivalLoop.close();
+ threads.shutdown();
     }
 
     @Test
@@ -86,16 +98,43 @@ class NewcomersTest {
     }
 
     @Test
-    void otherChangesStandThatReachTheNewGroupBeforeTheCopyAndTheFirstAfterIt() {
-        first.apply(new OmsChange.SetTrading(0, HALTED));
-        copyBeside(new OmsChange.SetTrading(0, OPEN), MOST_CALLS - 1, 0);
-        assertThat(first.state(0)).isEqualTo(OPEN);
-        KnownBug.expectFailure("M30", () -> assertThat(added.state(0)).isEqualTo(OPEN));
+    void aResumeOrALimitStandsWheneverTheCopyRunsBesideIt() {
+        for (int at = 0; at < 2 * MOST_CALLS; at++) {
+            for (boolean copyInside : List.of(true, false)) {
+                first.apply(new OmsChange.SetTrading(0, HALTED));
+                sendBeside(new OmsChange.SetTrading(0, OPEN), at, copyInside);
+                assertThat(List.of(first.state(0), added.state(0))).containsOnly(OPEN);
 
-        copyBeside(new OmsChange.SetLimits(0, 7, 9), MOST_CALLS - 1, 0);
-        assertThat(first.client.venue().ordersPerSecond()).isEqualTo(7);
-        KnownBug.expectFailure(
-                "M30", () -> assertThat(added.client.venue().ordersPerSecond()).isEqualTo(7));
+                int limit = 2 * at + (copyInside ? 1 : 2);
+                sendBeside(new OmsChange.SetLimits(0, limit, 9), at, copyInside);
+                assertThat(List.of(first, added)).allMatch(group -> group.client.venue().ordersPerSecond() == limit);
+            }
+        }
+    }
+
+    /** One of the two runs whole before the other's call. Only a change that says that it has failed is sent again. */
+    private void sendBeside(OmsChange change, int at, boolean copyInside) {
+        Consumer<List<OmsClient>> send = groups -> new Broadcast(groups, threads).send(change);
+        Consumer<List<OmsClient>> outer = copyInside ? send : Newcomers::copySettings;
+        Consumer<List<OmsClient>> inner = copyInside ? Newcomers::copySettings : send;
+        calls.set(0);
+        beforeCall = call -> {
+            if (call == at) {
+                CompletableFuture.runAsync(() -> inner.accept(List.of(first.rival, added.rival)), threads).join();
+            }
+        };
+        try {
+            outer.accept(List.of(first.client, added.client));
+        } catch (KestrelException e) {
+            assertThat(e).hasMessageContaining("the same setting has been changed");
+            if (copyInside) {
+                outer.accept(List.of(first.client, added.client));
+            }
+        }
+        if (calls.get() <= at) {
+            beforeCall.accept(at);
+        }
+        beforeCall = call -> {};
     }
 
     private void haltAtEveryMoment(int instrument, TradingState before) {
@@ -135,23 +174,22 @@ class NewcomersTest {
         }
     }
 
-    /** A leader with a real machine and no log. */
-    private final class Group implements Link.Listener {
+    /** A leader with a real machine and no log. Its matching group confirms everything at once, and decides nothing. */
+    private final class Group {
         final OmsClient client;
+        /** Is served while a call of the other client is held up. */
+        final OmsClient rival;
+
+        private final int number;
         private final OmsMachine machine;
-        private final List<Member> members;
 
         Group(int number) throws IOException {
+            this.number = number;
             machine = new OmsMachine(number, stream -> new Sink());
             machine.startRules(OmsMachine.RULES_VERSION, 1);
             apply(new OmsChange.ListInstruments(List.of(new Instrument(1, "I1", "1", "1", 1))));
-            Address address = new Address("127.0.0.1", PortBlock.onePort());
-            members = List.of(new Member("oms-" + number + "-a", address));
-            loop.call(() -> {
-                loop.network().listen(address, Link.MAX_FRAME_BYTES, this);
-                return address;
-            });
-            client = connections.oms(members);
+            client = connections.oms(new Server(this, loop, () -> beforeCall.accept(calls.getAndIncrement())).members);
+            rival = rivalConnections.oms(new Server(this, rivalLoop, () -> {}).members);
         }
 
         void apply(OmsChange change) {
@@ -162,19 +200,39 @@ class NewcomersTest {
         TradingState state(int instrument) {
             return instrument == 0
                     ? client.venue().state()
-                    : Venue.instrumentsOf(client).get(0).state();
+                    : Venue.instrumentsOf(client).get(0).ownState();
         }
 
         private synchronized DirectBuffer answer(boolean query, DirectBuffer body) {
+            Writer receipts = new Writer();
+            Receipt.CODEC.write(new Receipt(number, 1, (int) machine.awaitingReceipt(1)), receipts.beginMessage()).endMessage();
+            machine.onBlock(Streams.receipts(1, number), Block.of(Position.START, 1, receipts.view()), 1);
             return Writer.copyOf(query ? machine.onQuery(body) : machine.onCommand(body, 1));
+        }
+    }
+
+    private static final class Server implements Link.Listener {
+        final List<Member> members;
+        private final Group group;
+        private final Runnable beforeCall;
+
+        Server(Group group, EventLoop loop, Runnable beforeCall) throws IOException {
+            this.group = group;
+            this.beforeCall = beforeCall;
+            Address address = new Address("127.0.0.1", PortBlock.onePort());
+            members = List.of(new Member("oms-" + group.number + "-a", address));
+            loop.call(() -> {
+                loop.network().listen(address, Link.MAX_FRAME_BYTES, this);
+                return address;
+            });
         }
 
         @Override
         public void onFrame(Link link, DirectBuffer frame) {
             NodeMessage reply = new NodeMessage.Leadership(1, true, members);
             if (NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Call call) {
-                beforeCall.accept(calls.getAndIncrement());
-                reply = new NodeMessage.Reply(call.call(), answer(call.query(), call.body()));
+                beforeCall.run();
+                reply = new NodeMessage.Reply(call.call(), group.answer(call.query(), call.body()));
             }
             DirectBuffer bytes = NodeMessage.CODEC.encode(reply);
             link.send(bytes, 0, bytes.capacity());

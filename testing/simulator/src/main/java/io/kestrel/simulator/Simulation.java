@@ -1,5 +1,7 @@
 package io.kestrel.simulator;
 
+import io.kestrel.simulator.fault.LostGroup;
+import io.kestrel.simulator.exchange.Halts;
 import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Greedy;
 import io.kestrel.simulator.exchange.Shape;
@@ -49,7 +51,13 @@ public final class Simulation {
     private static void play(long seed, Exchange exchange) {
         World world = exchange.world();
         world.trace().event("exchange", "* " + exchange.shape());
+        // By the seed's number, so that any few dozen seeds have each.
+        boolean losesGroup = seed % 15 == 7;
+        if (losesGroup) {
+            exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
+        }
         exchange.open();
+        Optional<Halts> halts = seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
@@ -65,14 +73,23 @@ public final class Simulation {
             if (exchange.traders().unanswered() < MOST_UNANSWERED) {
                 exchange.traders().send((int) world.spread(1, world.chance(0.05) ? MOST_UNANSWERED : 8));
             }
+            halts.filter(operator -> world.chance(0.1)).ifPresent(Halts::changeOne);
             if (world.chance(0.03)) {
                 exchange.topUp();
             }
             world.runFor(world.random().nextLong(2 * meanGapNs));
         }
         nemesis.heal();
+        if (halts.isPresent()) {
+            greedy.ifPresent(Greedy::leave);
+            greedy = Optional.empty();
+            halts.get().checkAndEnd();
+        }
         exchange.awaitTrading();
         greedy.ifPresent(Greedy::leave);
+        if (losesGroup) {
+            LostGroup.play(exchange);
+        }
         exchange.drainAndAudit();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.operations.trace;
 
+import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -121,7 +122,7 @@ public final class Tracer {
         Request sent = new Request();
         Map<Long, String> found = new TreeMap<>();
         scene.search(oms, stream, (id, message) -> {
-            if (sent.read(message).account == account && sent.number == request) {
+            if (!Directive.isOne(message) && sent.read(message).account == account && sent.number == request) {
                 found.put(id, Wording.of(sent));
             }
             return !found.isEmpty();

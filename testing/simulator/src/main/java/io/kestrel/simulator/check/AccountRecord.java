@@ -56,6 +56,7 @@ public final class AccountRecord {
     private final List<Execution> executions = new ArrayList<>();
     private long lastReport;
     private boolean lostReports;
+    private boolean cancelsOnDisconnect;
 
     public AccountRecord(int account) {
         this.account = account;
@@ -63,6 +64,15 @@ public final class AccountRecord {
 
     public int account() {
         return account;
+    }
+
+    /** For all of its sessions. Call it before the first. */
+    public void askForCancelOnDisconnect() {
+        cancelsOnDisconnect = true;
+    }
+
+    public boolean cancelsOnDisconnect() {
+        return cancelsOnDisconnect;
     }
 
     public long lastRequest() {

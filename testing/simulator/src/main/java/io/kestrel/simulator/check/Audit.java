@@ -1,5 +1,11 @@
 package io.kestrel.simulator.check;
 
+import io.kestrel.protocol.Instrument;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Directive;
 import io.kestrel.matching.ReferenceMatcher;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -32,8 +38,26 @@ public final class Audit {
     /** A mass cancel goes once to each instrument, and with instrument 0 once to each group that it only waits for. */
     private record Part(int instrument, int awaitedGroup) {}
 
-    /** A request, and the time of the entry that brought it to matching. */
-    private record Input(Request request, long timeMs) {}
+    /** What has one sequence in a matching group, with the time of its entry. A pull has no message. */
+    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs) {}
+
+    /** A message of an orders stream: a request or a directive. */
+    private record Forwarded(@Nullable Request request, boolean marked, @Nullable Directive directive) {
+        static Forwarded read(Reader in) {
+            if (Directive.isOne(in)) {
+                return new Forwarded(null, false, Directive.CODEC.read(in));
+            }
+            boolean marked = (in.buffer().getByte(in.position()) & Directive.PROTECTED) != 0;
+            return new Forwarded(new Request().read(in), marked, null);
+        }
+    }
+
+    private record Told(Receipt receipt, @Nullable Notice notice) {
+        static Told read(Reader in) {
+            Receipt receipt = Receipt.read(in);
+            return new Told(receipt, receipt.count() == 0 ? Notice.CODEC.read(in) : null);
+        }
+    }
 
     /** No simulated exchange is restored from a backup. */
     private static final int GENERATION = 1;
@@ -42,6 +66,7 @@ public final class Audit {
     private final List<AccountRecord> accounts;
     private final int omsGroups;
     private final Funds funds = new Funds();
+    private final List<ReferenceMatcher> matchers = new ArrayList<>();
     private final Map<RequestId, Map<Part, Answer>> accepted = new HashMap<>();
     private final Map<Integer, Long> oldestOpen = new HashMap<>();
     private final Map<Integer, List<Execution>> executionsByAccount = new HashMap<>();
@@ -80,32 +105,42 @@ public final class Audit {
         }
     }
 
+    /** After {@link #check}: the state that the reference matcher has reached for an instrument. */
+    public TradingState stateOf(Instrument instrument) {
+        ReferenceMatcher matcher = matchers.get(instrument.matchingGroup() - 1);
+        return matcher.state(instrument.id());
+    }
+
+    /** The same for the venue, in its strictest group. */
+    public TradingState venueState() {
+        return matchers.stream().map(matcher -> matcher.state(0)).reduce(TradingState.OPEN, TradingState::stricter);
+    }
+
     private List<Result> replay(int group) {
         ReferenceMatcher matcher = new ReferenceMatcher();
+        matchers.add(matcher);
         List<Result> results = new ArrayList<>();
-        List<Input> input = inputOf(group);
+        List<Request> requests = new ArrayList<>();
         long sequence = 0;
-        for (Input next : input) {
-            Request request = next.request;
-            RequestId id = new RequestId(request.account, request.number);
-            Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
-            boolean waitsTwice = parts.entrySet().stream()
-                    .anyMatch(old -> old.getValue().group() == group
-                            && (request.instrument == 0 || old.getKey().instrument == 0));
-            Part part = new Part(request.instrument, request.instrument == 0 ? group : 0);
-            if (waitsTwice || parts.put(part, new Answer(Outcome.ACCEPTED, group, ++sequence)) != null) {
-                throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
+        for (Input next : inputOf(group)) {
+            sequence++;
+            List<Result> caused = List.of();
+            if (next.message == null) {
+                caused = matcher.pull(sequence, account -> (account - 1) % omsGroups + 1 == next.omsGroup);
+            } else if (next.message.directive != null) {
+                matcher.follow(sequence, next.omsGroup, next.message.directive);
+            } else if (next.message.request != null) {
+                Request request = accept(next.message.request, next.message.marked, group, sequence);
+                requests.add(request);
+                caused = matcher.apply(sequence, request, next.message.marked);
             }
             if (next.timeMs == 0) {
-                throw new Violation(Rule.EXACTLY_ONCE, id + " was matched with no time");
+                throw new Violation(Rule.EXACTLY_ONCE, "sequence " + sequence + " was matched with no time");
             }
-            for (Result result : matcher.apply(sequence, request)) {
-                result.timeMs = next.timeMs;
-                results.add(result);
-            }
+            caused.forEach(result -> result.timeMs = next.timeMs);
+            results.addAll(caused);
         }
-        for (Input next : input) {
-            Request order = next.request;
+        for (Request order : requests) {
             long open = matcher.openQuantity(order.instrument, order.account, order.number);
             funds.freezeFor(order, matcher.price(order.instrument, order.account, order.number), open);
             if (open > 0) {
@@ -115,23 +150,49 @@ public final class Audit {
         return results;
     }
 
-    private List<Input> inputOf(int group) {
-        List<Receipt> receipts = new ArrayList<>();
-        List<Queue<Request>> orders = new ArrayList<>();
-        for (int oms = 1; oms <= omsGroups; oms++) {
-            receipts.addAll(wiretap.stream(Streams.receipts(group, oms)).decode(Receipt.CODEC::read));
-            orders.add(
-                    new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(in -> new Request().read(in))));
+    /** Notes the answer that a request is owed, and returns it {@link #asSent}. Order management's own cancels have none. */
+    private Request accept(Request forwarded, boolean marked, int group, long sequence) {
+        boolean protects = accounts.get(forwarded.account - 1).cancelsOnDisconnect();
+        if (forwarded.number == 0 && protects && !forwarded.hasPrice()) {
+            return forwarded;
         }
+        Request request = asSent(forwarded);
+        RequestId id = new RequestId(request.account, request.number);
+        if (request.entersOrder() && marked != protects) {
+            throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, id + " has the wrong mark for cancel-on-disconnect");
+        }
+        Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
+        boolean waitsTwice = parts.entrySet().stream()
+                .anyMatch(old -> old.getValue().group() == group
+                        && (request.instrument == 0 || old.getKey().instrument == 0));
+        Part part = new Part(request.instrument, request.instrument == 0 ? group : 0);
+        if (waitsTwice || parts.put(part, new Answer(Outcome.ACCEPTED, group, sequence)) != null) {
+            throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
+        }
+        return request;
+    }
+
+    private List<Input> inputOf(int group) {
+        List<Told> receipts = new ArrayList<>();
+        List<Queue<Forwarded>> orders = new ArrayList<>();
+        for (int oms = 1; oms <= omsGroups; oms++) {
+            receipts.addAll(wiretap.stream(Streams.receipts(group, oms)).decode(Told::read));
+            orders.add(new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(Forwarded::read)));
+        }
+        receipts.removeIf(told -> told.notice != null && !(told.notice instanceof Notice.Pulled));
+        receipts.sort(Comparator.comparingLong(told -> told.receipt.firstSequence() + told.receipt.count()));
         List<Input> input = new ArrayList<>();
-        receipts.sort(Comparator.comparingLong(Receipt::firstSequence));
-        for (Receipt receipt : receipts) {
-            Queue<Request> sent = orders.get(receipt.omsGroup() - 1);
+        for (Told told : receipts) {
+            Receipt receipt = told.receipt;
+            if (told.notice != null) {
+                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs()));
+            }
+            Queue<Forwarded> sent = orders.get(receipt.omsGroup() - 1);
             if (receipt.firstSequence() != input.size() + 1 || receipt.count() > sent.size()) {
                 throw new Violation(Rule.EXACTLY_ONCE, receipt + " came after sequence " + input.size());
             }
             for (int i = 0; i < receipt.count(); i++) {
-                input.add(new Input(asSent(sent.remove()), receipt.timeMs()));
+                input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs()));
             }
         }
         if (!orders.stream().allMatch(Queue::isEmpty)) {

@@ -243,7 +243,7 @@ public final class Exchange {
     }
 
     /** Waits until everything sent has had all its effects, then checks them all. Every process must be running. */
-    public void drainAndAudit() {
+    public Audit drainAndAudit() {
         await("every request and deposit is answered", () -> traders.unanswered() == 0 && operator.isIdle());
         await("every replica is level and every stream is consumed", this::isDrained);
         watch.sample();
@@ -262,7 +262,9 @@ public final class Exchange {
                 () -> accounts.stream()
                         .filter(account -> account.account() <= Shape.ACCOUNTS)
                         .allMatch(account -> records.get(account.account() - 1).lastReport() == account.lastReport()));
-        new Audit(wiretap, records, shape.omsGroups()).check(shape.matchingGroups(), deposits, balances);
+        Audit audit = new Audit(wiretap, records, shape.omsGroups());
+        audit.check(shape.matchingGroups(), deposits, balances);
+        return audit;
     }
 
     private List<NodeStatus> leaders() {

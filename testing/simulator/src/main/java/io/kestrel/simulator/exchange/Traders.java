@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -62,6 +63,11 @@ public final class Traders {
         }
     }
 
+    /** For these accounts' sessions. Call it before they start. */
+    public void askForCancelOnDisconnect(IntPredicate accounts) {
+        records().stream().filter(record -> accounts.test(record.account())).forEach(AccountRecord::askForCancelOnDisconnect);
+    }
+
     public long unanswered() {
         return traders.stream()
                 .mapToLong(trader -> trader.record.lastRequest() - trader.answeredThrough)
@@ -112,6 +118,9 @@ public final class Traders {
                     .withHeartbeatMs(HEARTBEAT_MS)
                     .withResumeAfter(new ReportCursor(record.lastReport(), streamId))
                     .withFirstRequest(answeredThrough + 1);
+if (record.cancelsOnDisconnect()) {
+ options = options.withCancelOnDisconnect();
+}
             session = loop.open(gateways, Keys.of(Scope.TRADE, Integer.toString(record.account())), options, this);
         }
 

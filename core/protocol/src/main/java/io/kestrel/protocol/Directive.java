@@ -1,0 +1,38 @@
+package io.kestrel.protocol;
+
+
+/**
+ * A message of an orders stream that is no request. It has a sequence and a receipt like one, and no result. Before its fifth
+ * rules, a matching group passes over it.
+ */
+public sealed interface Directive {
+    Codec<Directive> CODEC = Codec.of(Directive.class);
+
+    /** Every tag ends in these bits, which are no {@link Action}'s. */
+    int TAG_BITS = 7;
+
+    /** In the first byte of a forwarded request: its order is to be pulled if its order-management group falls silent. */
+    int PROTECTED = 1 << 7;
+
+    /**
+     * Asks for the state of an instrument, or of all for 0, and is answered with a {@link Notice.State}. It undoes no change
+     * that another group has made after {@code seenVersion}.
+     *
+     * @param place its number among all that its sender has sent to this group
+     */
+    @Tag(TAG_BITS)
+    record SetState(int instrument, TradingState state, long seenVersion, long place) implements Directive {}
+
+    /** The same for a state that its sender had before matching could know of it. It always applies, but eases nothing. */
+    @Tag(1 << 3 | TAG_BITS)
+    record Restrict(int instrument, TradingState state, long place) implements Directive {}
+
+    /** Has the effect of {@link #PROTECTED} on an account's earlier orders. */
+    @Tag(2 << 3 | TAG_BITS)
+    record Protect(int account, long throughRequest) implements Directive {}
+
+    /** Looks at a message of an orders stream without reading it. */
+    static boolean isOne(Reader message) {
+        return message.remaining() > 0 && (message.buffer().getByte(message.position()) & TAG_BITS) == TAG_BITS;
+    }
+}

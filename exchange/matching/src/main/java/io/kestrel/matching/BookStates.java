@@ -1,0 +1,95 @@
+package io.kestrel.matching;
+
+import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Table;
+
+/**
+ * What each instrument may do. Instrument 0 stands for all of the group's, and the stricter state applies. A state's version is
+ * the sequence at which it was set.
+ *
+ * <p>Any order-management group may ask for a change, and may have been away since it asked. So a change is dropped if it would
+ * undo one that its sender had not seen. A group's own changes come in order, and count as seen.
+ */
+@SuppressWarnings("EnumOrdinal") // Stored as on the wire.
+final class BookStates {
+    private static final TradingState[] STATES = TradingState.values();
+
+    private static final int STATE = 0;
+    private static final int VERSION = 1;
+    private static final int SET_BY = 2;
+    /** The last version that came from another group than {@link #SET_BY}. */
+    private static final int OTHERS_VERSION = 3;
+
+    private static final int EASED_VERSION = 4;
+    private static final int EASED_BY = 5;
+    private static final int FIELDS = 6;
+
+    /** At most a row for each listed instrument. */
+    private final Table rows;
+
+    private final LongArray restricted;
+
+    BookStates(Memory memory) {
+        rows = new Table(memory, FIELDS);
+        restricted = memory.array(1);
+    }
+
+    boolean restrictsAny() {
+        return restricted.get(0) > 0;
+    }
+
+    /** Whether an order may neither trade nor rest. */
+    boolean bars(int instrument) {
+        return stateOf(0) != TradingState.OPEN || stateOf(instrument) != TradingState.OPEN;
+    }
+
+    Notice.State describe(int instrument, long answers) {
+        return new Notice.State(instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers);
+    }
+
+    /** Returns whether there is a new version. */
+    boolean set(Directive.SetState wish, int omsGroup, long sequence) {
+        int row = rows.find(wish.instrument(), 0);
+        long mustHaveSeen;
+        if (stateOf(wish.instrument()).isStricterThan(wish.state())) {
+            mustHaveSeen = rows.get(row, rows.get(row, SET_BY) == omsGroup ? OTHERS_VERSION : VERSION);
+        } else {
+            mustHaveSeen = rows.get(row, EASED_BY) == omsGroup ? 0 : rows.get(row, EASED_VERSION);
+        }
+        return wish.seenVersion() >= mustHaveSeen && write(wish.instrument(), wish.state(), omsGroup, sequence);
+    }
+
+    /** Returns whether there is a new version. */
+    boolean restrict(Directive.Restrict wish, int omsGroup, long sequence) {
+        return write(wish.instrument(), wish.state().stricter(stateOf(wish.instrument())), omsGroup, sequence);
+    }
+
+    /** A restriction that is repeated gets a new version too, so that an easing which is still on its way cannot undo it. */
+    private boolean write(int instrument, TradingState state, int omsGroup, long sequence) {
+        TradingState before = stateOf(instrument);
+        if (before == TradingState.OPEN && state == TradingState.OPEN) {
+            return false;
+        }
+        int row = rows.findOrInsert(instrument, 0);
+        if (rows.get(row, SET_BY) != omsGroup) {
+            rows.set(row, OTHERS_VERSION, rows.get(row, VERSION));
+            rows.set(row, SET_BY, omsGroup);
+        }
+        if (before.isStricterThan(state)) {
+            rows.set(row, EASED_VERSION, sequence);
+            rows.set(row, EASED_BY, omsGroup);
+        }
+        rows.set(row, STATE, state.ordinal());
+        rows.set(row, VERSION, sequence);
+        restricted.add(0, before == TradingState.OPEN ? 1 : state == TradingState.OPEN ? -1 : 0);
+        return true;
+    }
+
+    private TradingState stateOf(int instrument) {
+        return STATES[(int) rows.get(rows.find(instrument, 0), STATE)];
+    }
+}
