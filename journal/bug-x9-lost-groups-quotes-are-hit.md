@@ -17,4 +17,4 @@ A pull reads every resting order of the matching group, in slices like a sweep. 
 
 **Left.** A group that still calls but cannot commit is not silent.
 
-**Tests.** `LostGroupTest`, `SilentGroupTest`, a property in `MatchingPropertiesTest`, and every fifteenth seed of the simulator.
+**Tests.** `PulledOrdersTest`, `SilentGroupTest`, a property in `MatchingPropertiesTest`, and every fifteenth seed of the simulator.

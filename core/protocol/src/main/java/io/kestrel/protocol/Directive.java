@@ -1,6 +1,5 @@
 package io.kestrel.protocol;
 
-
 /**
  * A message of an orders stream that is no request. It has a sequence and a receipt like one, and no result. Before its fifth
  * rules, a matching group passes over it.

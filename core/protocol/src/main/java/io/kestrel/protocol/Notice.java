@@ -1,6 +1,5 @@
 package io.kestrel.protocol;
 
-
 /** What a matching group tells an order-management group. It follows a {@link Receipt} for no orders, in the same message. */
 public sealed interface Notice {
     Codec<Notice> CODEC = Codec.of(Notice.class);

@@ -21,7 +21,8 @@ public record Receipt(
 
     /** Reads what {@link #CODEC} wrote. The codec's own reader makes some 400 bytes of garbage for two versions. */
     public static Receipt read(Reader message) {
-        return new Receipt(message.count(), message.varint(), message.count(), message.addedVarint(), (int) message.addedVarint());
+        return new Receipt(
+                message.count(), message.varint(), message.count(), message.addedVarint(), (int) message.addedVarint());
     }
 
     /** The last sequence that a block of receipts confirms, or zero. */

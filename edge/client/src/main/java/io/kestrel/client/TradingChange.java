@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;

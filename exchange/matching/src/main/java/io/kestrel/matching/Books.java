@@ -1,6 +1,5 @@
 package io.kestrel.matching;
 
-import java.util.stream.IntStream;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
@@ -9,6 +8,7 @@ import io.kestrel.state.Pool;
 import io.kestrel.state.Slab;
 import io.kestrel.state.Table;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Each instrument's book, made when it is first named. A book has two sides, each known by one number. On a side,
@@ -52,7 +52,10 @@ final class Books extends Slab {
 
     /** Every book, by rising instrument. None is ever removed, so they are numbered from 1. */
     IntStream byInstrument() {
-        return IntStream.rangeClosed(1, books.size()).map(this::instrument).sorted().map(this::find);
+        return IntStream.rangeClosed(1, books.size())
+                .map(this::instrument)
+                .sorted()
+                .map(this::find);
     }
 
     private int findOrOpen(int instrument) {

@@ -1,10 +1,10 @@
 package io.kestrel.matching;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -47,8 +47,15 @@ final class Matcher {
     private int nextOwned;
     private int lastOwned;
 
-    Matcher(Memory memory, Batch batch, Queues queues, RuleBook ruleBook, Ticker ticker, BookStates states, Consumer<Result> results) {
- this.states = states;
+    Matcher(
+            Memory memory,
+            Batch batch,
+            Queues queues,
+            RuleBook ruleBook,
+            Ticker ticker,
+            BookStates states,
+            Consumer<Result> results) {
+        this.states = states;
         this.ruleBook = ruleBook;
         this.batch = batch;
         this.queues = queues;

@@ -1,19 +1,14 @@
 package io.kestrel.matching;
 
-import io.kestrel.protocol.Codec;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kestrel.protocol.MatchingCall;
-import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Directive;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.MatchingCall;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
@@ -25,8 +20,12 @@ import io.kestrel.stream.Outboxes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
@@ -82,7 +81,7 @@ public final class MatchingMachine implements Machine {
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
         matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write);
- pull = new Pull(sinceRules5, queues, addresser);
+        pull = new Pull(sinceRules5, queues, addresser);
     }
 
     @Override

@@ -35,7 +35,9 @@ final class ReceiptWriter {
     private Writer begin(int omsGroup, long firstSequence, int count, long timeMs) {
         int rules = ruleBook.started();
         return Receipt.CODEC.write(
-                new Receipt(omsGroup, firstSequence, count, timeMs, rules), to(omsGroup).begin(), rules);
+                new Receipt(omsGroup, firstSequence, count, timeMs, rules),
+                to(omsGroup).begin(),
+                rules);
     }
 
     private Outbox to(int omsGroup) {

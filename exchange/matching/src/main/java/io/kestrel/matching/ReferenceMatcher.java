@@ -1,12 +1,11 @@
 package io.kestrel.matching;
 
-import java.util.function.IntPredicate;
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TradingState;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * The matching rules in their plainest form. Tests, the simulator and {@code verify} compare the real books with it, so
@@ -107,15 +107,19 @@ public final class ReferenceMatcher {
         if (directive instanceof Directive.SetState wish) {
             boolean eases = state(wish.instrument()).isStricterThan(wish.state());
             boolean undoesUnseen = settings.getOrDefault(wish.instrument(), List.of()).stream()
-                    .anyMatch(old -> old.omsGroup != omsGroup && old.sequence > wish.seenVersion() && (eases || old.eased));
+                    .anyMatch(old ->
+                            old.omsGroup != omsGroup && old.sequence > wish.seenVersion() && (eases || old.eased));
             if (!undoesUnseen && (eases || wish.state() != TradingState.OPEN)) {
                 set(wish.instrument(), new Setting(wish.state(), sequence, omsGroup, eases));
             }
         } else if (directive instanceof Directive.Restrict wish) {
-            set(wish.instrument(), new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false));
+            set(
+                    wish.instrument(),
+                    new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false));
         } else if (directive instanceof Directive.Protect protect) {
             for (Order order : open.values()) {
-                order.isProtected |= order.id.account == protect.account() && order.id.request <= protect.throughRequest();
+                order.isProtected |=
+                        order.id.account == protect.account() && order.id.request <= protect.throughRequest();
             }
         }
     }

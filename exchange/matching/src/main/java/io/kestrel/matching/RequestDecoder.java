@@ -1,12 +1,12 @@
 package io.kestrel.matching;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Directive;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.PaddedCopy;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a block into batches. A {@link Directive} ends a batch. */
 final class RequestDecoder {
@@ -20,8 +20,8 @@ final class RequestDecoder {
 
     /** Copies the messages, which may then outlive their entry of the log. */
     void wrap(DirectBuffer messages, long firstSequence, boolean underRules5) {
- hasRules5 = underRules5;
- protections = 0;
+        hasRules5 = underRules5;
+        protections = 0;
         block.copy(messages);
         position = 0;
         sequence = firstSequence;
@@ -56,7 +56,7 @@ final class RequestDecoder {
         int at = position;
         int size = 0;
         int mark = hasRules5 ? Orders.PROTECTED : 0;
- int marks = 0;
+        int marks = 0;
         while (at < limit && size < items.length) {
             int start = at + 1;
             at = start + (from[at] & 0xFF);

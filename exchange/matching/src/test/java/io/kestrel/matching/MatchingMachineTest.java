@@ -237,7 +237,9 @@ class MatchingMachineTest {
             venue.machine.resume();
         }
 
-        assertThat(venue.drain("receipts-1-1", Receipt.CODEC::read)).filteredOn(receipt -> receipt.count() > 0).containsExactly(new Receipt(1, 1, 50_000, 0, 5));
+        assertThat(venue.drain("receipts-1-1", Receipt.CODEC::read))
+                .filteredOn(receipt -> receipt.count() > 0)
+                .containsExactly(new Receipt(1, 1, 50_000, 0, 5));
         assertThat(venue.drain("results-1", message -> new Result().read(message)))
                 .filteredOn(result -> result.kind == Result.Kind.FILL)
                 .isNotEmpty()

@@ -1,14 +1,11 @@
 package io.kestrel.matching;
 
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.Optional;
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.Directive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.BookCall;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.replication.Image;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +13,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -32,7 +32,9 @@ class MatchingPropertiesTest {
 
     @Property(tries = 60, seed = "3", shrinking = ShrinkingMode.OFF)
     void haltsAndPullsGiveTheReferenceResultsWhereverTheyPause(@ForAll long seed) {
-        assertThat(IntStream.range(0, 3).mapToLong(tuning -> digestAfterHaltsAndPulls(seed, tuning)).distinct())
+        assertThat(IntStream.range(0, 3)
+                        .mapToLong(tuning -> digestAfterHaltsAndPulls(seed, tuning))
+                        .distinct())
                 .hasSize(1);
     }
 
@@ -52,7 +54,8 @@ class MatchingPropertiesTest {
                             case 0 -> new Directive.SetState(instrument, TradingState.HALTED, 0, 1);
                             case 1 -> new Directive.Restrict(instrument, TradingState.CANCEL_ONLY, 1);
                             case 2 -> new Directive.Protect(request.account, request.number - 1);
-                            case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 -> new Directive.SetState(instrument, TradingState.OPEN, 0, 1);
+                            case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 ->
+                                new Directive.SetState(instrument, TradingState.OPEN, 0, 1);
                             default -> null;
                         });
             });

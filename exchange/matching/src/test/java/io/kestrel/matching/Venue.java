@@ -1,13 +1,11 @@
 package io.kestrel.matching;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import io.kestrel.protocol.MatchingCall;
-import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.MatchingCall;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
@@ -18,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A matching machine with its outputs kept in memory, beside the reference matcher. */
 final class Venue {
@@ -116,7 +116,8 @@ final class Venue {
     }
 
     private void requireResults(List<Result> expected) {
-        assertThat(finish(machine)).isEqualTo(expected.stream().map(Venue::describe).toList());
+        assertThat(finish(machine))
+                .isEqualTo(expected.stream().map(Venue::describe).toList());
         assertThat(machine.restingOrders()).isEqualTo(reference.restingOrders());
     }
 

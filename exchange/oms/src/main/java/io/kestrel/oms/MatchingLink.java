@@ -1,9 +1,9 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
@@ -71,8 +71,9 @@ final class MatchingLink {
 
     /** After a listing, which may have given a matching group its first instrument. */
     void openNewStreams() {
-        List<Integer> added =
-                state.venue.matchingGroups().stream().filter(group -> orders[group] == null).toList();
+        List<Integer> added = state.venue.matchingGroups().stream()
+                .filter(group -> orders[group] == null)
+                .toList();
         openStreams();
         added.forEach(states::handOverVenue);
     }

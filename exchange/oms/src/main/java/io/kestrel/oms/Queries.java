@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.TradingState;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
@@ -42,7 +41,7 @@ final class Queries {
     private final TradingStates states;
 
     Queries(int group, OmsState state, Receipts receipts, Reporter reporter, Treasury treasury, TradingStates states) {
- this.states = states;
+        this.states = states;
         this.group = group;
         this.state = state;
         this.receipts = receipts;

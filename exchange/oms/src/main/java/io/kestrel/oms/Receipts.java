@@ -1,8 +1,8 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
@@ -37,7 +37,7 @@ final class Receipts {
     private long timeMs;
 
     Receipts(int omsGroup, OmsState state, Reporter reporter, MatchingLink matching) {
- this.matching = matching;
+        this.matching = matching;
         this.omsGroup = omsGroup;
         this.state = state;
         this.reporter = reporter;

@@ -81,7 +81,8 @@ final class TradingStates {
 
     private void restrict(int instrument, int group) {
         if (venue.hasRules5() && venue.state(instrument) != TradingState.OPEN && !isAsking(instrument, group)) {
-            matching.direct(group, new Directive.Restrict(instrument, venue.state(instrument), note(instrument, group)));
+            matching.direct(
+                    group, new Directive.Restrict(instrument, venue.state(instrument), note(instrument, group)));
         }
     }
 
@@ -114,7 +115,8 @@ final class TradingStates {
         } else if (venue.matchingGroup(instrument) == group) {
             venue.setState(
                     instrument,
-                    notice.state().stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
+                    notice.state()
+                            .stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
         }
     }
 

@@ -1,15 +1,15 @@
 package io.kestrel.oms;
 
-import java.io.IOException;
-import java.util.List;
-import io.kestrel.protocol.Instrument;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TradingState;
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,8 +97,8 @@ class HaltsTest {
     void aRestoreThatLosesDataHaltsMatchingToo() throws IOException {
         setEverywhere(TradingState.OPEN);
         oms(1).restoreWithLoss();
-oms(1).machine.startGeneration(2);
-oms(1).machine.startEra(0, oms(1).timeMs);
+        oms(1).machine.startGeneration(2);
+        oms(1).machine.startEra(0, oms(1).timeMs);
         exchange.drain();
         assertEverywhere(TradingState.HALTED);
     }
@@ -109,7 +109,9 @@ oms(1).machine.startEra(0, oms(1).timeMs);
         set(1, 0, TradingState.HALTED);
         oms(1).apply(new OmsChange.ListInstruments(List.of(new Instrument(2, "B", "1", "1", 2))));
         exchange.drain();
-        assertThat(oms(1).venue().matching()).hasSize(2).allMatch(group -> group.state() == TradingState.HALTED && group.version() > 0);
+        assertThat(oms(1).venue().matching())
+                .hasSize(2)
+                .allMatch(group -> group.state() == TradingState.HALTED && group.version() > 0);
     }
 
     /** The digits are order-management groups, and m is matching. */
@@ -165,11 +167,17 @@ oms(1).machine.startEra(0, oms(1).timeMs);
     }
 
     private OmsReply.Listing listing(int group) {
-        return oms(group).query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class).listings().get(0);
+        return oms(group)
+                .query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class)
+                .listings()
+                .get(0);
     }
 
     private TradingDesk desk(int account) {
-        return new TradingDesk(exchange.groupOf(account), account).deposit(0, 1_000).deposit(1, 1_000).logIn(0);
+        return new TradingDesk(exchange.groupOf(account), account)
+                .deposit(0, 1_000)
+                .deposit(1, 1_000)
+                .logIn(0);
     }
 
     private TestOms oms(int group) {

@@ -1,10 +1,10 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Notice;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
 import io.kestrel.protocol.Outcome;

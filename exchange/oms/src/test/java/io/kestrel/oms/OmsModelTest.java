@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.OmsModel.Market;
@@ -9,9 +7,11 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;

@@ -231,7 +231,8 @@ final class TestOms {
             more = image.writeTo(chunk);
             bytes.write(piece, 0, chunk.position());
         }
-        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(revoked)))).byteArray());
+        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(revoked))))
+                .byteArray());
         machine = new OmsMachine(group, outboxes(streams));
         machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
     }

@@ -1,17 +1,17 @@
 package io.kestrel.cli;
 
-import java.util.List;
-import java.time.Duration;
-import io.kestrel.operations.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,10 @@ class HaltBesideALostGroupTest {
             Future<?> halt = inBackground(() -> venue.changeEverywhere(HALT));
             assertThat(inBackground(() -> assertThat(venue.holderOf(1001)).isSameAs(second)))
                     .succeedsWithin(TestCluster.PATIENCE);
-            assertThat(Await.until(TestCluster.PATIENCE, () -> second.venue().matching().get(0).version() > 0)).isTrue();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> second.venue().matching().get(0).version() > 0))
+                    .isTrue();
             assertThat(second.venue().state()).isEqualTo(TradingState.HALTED);
             assertThat(halt).isNotDone();
 

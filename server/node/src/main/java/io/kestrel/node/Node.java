@@ -49,6 +49,7 @@ public final class Node {
     private final Routes routes;
     private final Pressures pressures;
     private final Valve valve;
+    private final SilenceWatch silences;
     private final Relays relays = new Relays();
     private final Batches batches;
     private final Requests requests;
@@ -96,6 +97,7 @@ public final class Node {
         long budgetBytes = tuning.streamBudgetBytes();
         pressures = new Pressures(Streams.kind(group).equals("bus"), budgetBytes, buffers, replica.handovers(), routes);
         valve = new Valve(platform, group, replica, host, proposer, pressures);
+        silences = new SilenceWatch(group, replica, host, proposer);
         Confirmations confirmations = new Confirmations(platform.nanoTime());
         batches = new Batches(replica, proposer, valve, confirmations);
         Guests guests = new Guests(host, buffers, budgetBytes);
@@ -309,6 +311,7 @@ public final class Node {
             consumerCopy.poll(nowNs);
             if (lead.isHeld()) {
                 valve.poll(nowNs);
+                silences.poll(nowNs);
             }
         }
     }
@@ -355,8 +358,10 @@ public final class Node {
                 session.require(session.scope() == Scope.NODE && isOms, "submit requests to this group");
                 batches.onSubmit(session, submit.batch());
             } else if (message instanceof NodeMessage.Append append) {
+                silences.onHeard(session, append.stream());
                 requests.onAppend(session, append);
             } else if (message instanceof NodeMessage.Fence fence) {
+                silences.onHeard(session, fence.stream());
                 requests.onFence(session, fence);
             } else if (message instanceof NodeMessage.Call call) {
                 if (lateCopies.admits(session, call)) {

@@ -1,9 +1,5 @@
 package io.kestrel.operations;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
@@ -11,9 +7,13 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.SetTrading;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +43,7 @@ final class Broadcast {
             awaitCaches();
         } else if (change instanceof OmsChange.SetLimits limits && limits.account() == 0) {
             atOnce(1, first -> first.change(limits));
- followFirst(limits, first -> {
+            followFirst(limits, first -> {
                 OmsReply.Venue venue = first.venue();
                 return limits.equals(new OmsChange.SetLimits(0, venue.ordersPerSecond(), venue.openOrdersLimit()));
             });
@@ -62,11 +62,12 @@ final class Broadcast {
         atOnce(groups.size(), group -> {
             try {
                 OmsReply.Venue seen = group.venue();
-                if (trading.state() != TradingState.HALTED && stateIn(group, trading).isStricterThan(trading.state())) {
+                if (trading.state() != TradingState.HALTED
+                        && stateIn(group, trading).isStricterThan(trading.state())) {
                     whole.set(false);
                     return;
                 }
-begin(group, trading, seen);
+                begin(group, trading, seen);
             } finally {
                 draining.countDown();
             }
@@ -113,11 +114,18 @@ begin(group, trading, seen);
     /** A group that had yet to hear of the others' part in this change would have its next one refused. */
     private void awaitCaches() {
         Map<Integer, Long> newest = new ConcurrentHashMap<>();
-        atOnce(groups.size(), group -> group.venue().matching().forEach(link -> newest.merge(link.group(), link.version(), Math::max)));
+        atOnce(
+                groups.size(),
+                group -> group.venue()
+                        .matching()
+                        .forEach(link -> newest.merge(link.group(), link.version(), Math::max)));
         atOnce(groups.size(), group -> {
             try {
-                Await.until(DRAIN, () -> group.venue().matching().stream()
-                        .allMatch(link -> link.version() == 0 || link.version() >= newest.getOrDefault(link.group(), 0L)));
+                Await.until(
+                        DRAIN,
+                        () -> group.venue().matching().stream()
+                                .allMatch(link -> link.version() == 0
+                                        || link.version() >= newest.getOrDefault(link.group(), 0L)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -1,10 +1,9 @@
 package io.kestrel.operations;
 
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
+import io.kestrel.protocol.TradingState;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.kestrel.operations;
 
-import java.time.Duration;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

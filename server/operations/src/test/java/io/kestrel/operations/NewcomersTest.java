@@ -1,11 +1,5 @@
 package io.kestrel.operations;
 
-import java.util.function.Consumer;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.Receipt;
 import static io.kestrel.protocol.TradingState.CANCEL_ONLY;
 import static io.kestrel.protocol.TradingState.HALTED;
 import static io.kestrel.protocol.TradingState.OPEN;
@@ -30,14 +24,19 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Receipt;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.Writer;
 import io.kestrel.stream.Outbox;
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +49,8 @@ class NewcomersTest {
     private final Keys keys = new Keys(Keys.newClusterSecret());
     private final EventLoop loop = EventLoop.server("oms", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
     private final Connections connections = new Connections(keys.issue(OPERATOR), Tls.NONE);
-    private final EventLoop rivalLoop = EventLoop.server("rival", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
+    private final EventLoop rivalLoop =
+            EventLoop.server("rival", keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
     private final Connections rivalConnections = new Connections(keys.issue(OPERATOR), Tls.NONE);
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final AtomicInteger calls = new AtomicInteger();
@@ -68,8 +68,8 @@ class NewcomersTest {
         connections.close();
         loop.close();
         rivalConnections.close();
- rivalLoop.close();
- threads.shutdown();
+        rivalLoop.close();
+        threads.shutdown();
     }
 
     @Test
@@ -107,7 +107,8 @@ class NewcomersTest {
 
                 int limit = 2 * at + (copyInside ? 1 : 2);
                 sendBeside(new OmsChange.SetLimits(0, limit, 9), at, copyInside);
-                assertThat(List.of(first, added)).allMatch(group -> group.client.venue().ordersPerSecond() == limit);
+                assertThat(List.of(first, added))
+                        .allMatch(group -> group.client.venue().ordersPerSecond() == limit);
             }
         }
     }
@@ -120,7 +121,8 @@ class NewcomersTest {
         calls.set(0);
         beforeCall = call -> {
             if (call == at) {
-                CompletableFuture.runAsync(() -> inner.accept(List.of(first.rival, added.rival)), threads).join();
+                CompletableFuture.runAsync(() -> inner.accept(List.of(first.rival, added.rival)), threads)
+                        .join();
             }
         };
         try {
@@ -205,7 +207,9 @@ class NewcomersTest {
 
         private synchronized DirectBuffer answer(boolean query, DirectBuffer body) {
             Writer receipts = new Writer();
-            Receipt.CODEC.write(new Receipt(number, 1, (int) machine.awaitingReceipt(1)), receipts.beginMessage()).endMessage();
+            Receipt.CODEC
+                    .write(new Receipt(number, 1, (int) machine.awaitingReceipt(1)), receipts.beginMessage())
+                    .endMessage();
             machine.onBlock(Streams.receipts(1, number), Block.of(Position.START, 1, receipts.view()), 1);
             return Writer.copyOf(query ? machine.onQuery(body) : machine.onCommand(body, 1));
         }

@@ -1,11 +1,11 @@
 package io.kestrel.simulator;
 
-import io.kestrel.simulator.fault.LostGroup;
-import io.kestrel.simulator.exchange.Halts;
 import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Greedy;
+import io.kestrel.simulator.exchange.Halts;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.LoneFault;
+import io.kestrel.simulator.fault.LostGroup;
 import io.kestrel.simulator.fault.Nemesis;
 import io.kestrel.simulator.world.World;
 import java.util.EnumSet;

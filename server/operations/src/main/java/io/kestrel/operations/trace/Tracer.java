@@ -1,6 +1,5 @@
 package io.kestrel.operations.trace;
 
-import io.kestrel.protocol.Directive;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -9,6 +8,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.trace.Scene.End;
 import io.kestrel.operations.trace.Story.Step;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.OrderState;

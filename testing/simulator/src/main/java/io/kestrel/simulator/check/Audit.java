@@ -1,21 +1,20 @@
 package io.kestrel.simulator.check;
 
-import io.kestrel.protocol.Instrument;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Directive;
 import io.kestrel.matching.ReferenceMatcher;
+import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.simulator.check.AccountRecord.Answer;
 import io.kestrel.simulator.check.AccountRecord.Execution;
 import io.kestrel.simulator.check.Violation.Rule;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The check of a drained exchange. It replays the traders' own copies of their requests through the reference matcher,
@@ -42,7 +42,10 @@ public final class Audit {
     private record Input(int omsGroup, @Nullable Forwarded message, long timeMs) {}
 
     /** A message of an orders stream: a request or a directive. */
-    private record Forwarded(@Nullable Request request, boolean marked, @Nullable Directive directive) {
+    private record Forwarded(
+            @Nullable Request request,
+            boolean marked,
+            @Nullable Directive directive) {
         static Forwarded read(Reader in) {
             if (Directive.isOne(in)) {
                 return new Forwarded(null, false, Directive.CODEC.read(in));
@@ -163,8 +166,8 @@ public final class Audit {
         }
         Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
         boolean waitsTwice = parts.entrySet().stream()
-                .anyMatch(old -> old.getValue().group() == group
-                        && (request.instrument == 0 || old.getKey().instrument == 0));
+                .anyMatch(old ->
+                        old.getValue().group() == group && (request.instrument == 0 || old.getKey().instrument == 0));
         Part part = new Part(request.instrument, request.instrument == 0 ? group : 0);
         if (waitsTwice || parts.put(part, new Answer(Outcome.ACCEPTED, group, sequence)) != null) {
             throw new Violation(Rule.EXACTLY_ONCE, id + " reached matching twice");
@@ -177,7 +180,8 @@ public final class Audit {
         List<Queue<Forwarded>> orders = new ArrayList<>();
         for (int oms = 1; oms <= omsGroups; oms++) {
             receipts.addAll(wiretap.stream(Streams.receipts(group, oms)).decode(Told::read));
-            orders.add(new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(Forwarded::read)));
+            orders.add(
+                    new ArrayDeque<>(wiretap.stream(Streams.orders(oms, group)).decode(Forwarded::read)));
         }
         receipts.removeIf(told -> told.notice != null && !(told.notice instanceof Notice.Pulled));
         receipts.sort(Comparator.comparingLong(told -> told.receipt.firstSequence() + told.receipt.count()));

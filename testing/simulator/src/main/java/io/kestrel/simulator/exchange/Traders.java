@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -28,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One production session for each account, in one process. After a restart they resume, and resend to be sure. */
@@ -65,7 +65,9 @@ public final class Traders {
 
     /** For these accounts' sessions. Call it before they start. */
     public void askForCancelOnDisconnect(IntPredicate accounts) {
-        records().stream().filter(record -> accounts.test(record.account())).forEach(AccountRecord::askForCancelOnDisconnect);
+        records().stream()
+                .filter(record -> accounts.test(record.account()))
+                .forEach(AccountRecord::askForCancelOnDisconnect);
     }
 
     public long unanswered() {
@@ -118,9 +120,9 @@ public final class Traders {
                     .withHeartbeatMs(HEARTBEAT_MS)
                     .withResumeAfter(new ReportCursor(record.lastReport(), streamId))
                     .withFirstRequest(answeredThrough + 1);
-if (record.cancelsOnDisconnect()) {
- options = options.withCancelOnDisconnect();
-}
+            if (record.cancelsOnDisconnect()) {
+                options = options.withCancelOnDisconnect();
+            }
             session = loop.open(gateways, Keys.of(Scope.TRADE, Integer.toString(record.account())), options, this);
         }
 

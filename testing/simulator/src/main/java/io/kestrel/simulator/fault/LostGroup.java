@@ -11,7 +11,8 @@ public final class LostGroup {
 
     public static void play(Exchange exchange) {
         World world = exchange.world();
-        Group lost = exchange.group("oms-" + (1 + world.random().nextInt(exchange.shape().omsGroups())));
+        Group lost = exchange.group(
+                "oms-" + (1 + world.random().nextInt(exchange.shape().omsGroups())));
         exchange.traders().send(20);
         world.runFor(world.random().nextLong(10 * World.MILLIS));
         lost.replicas().forEach(replica -> replica.host().pause());

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which orders matching pulls when the first of two order-management groups falls silent. It has the odd accounts. */
-class LostGroupTest {
+class PulledOrdersTest {
     private static final int PROTECTED = Submission.CANCEL_ON_DISCONNECT;
 
     private Exchange exchange = new Exchange(2, 1, 6);
@@ -109,6 +109,9 @@ class LostGroupTest {
     }
 
     private TradingDesk desk(int account, int options) {
-        return new TradingDesk(exchange.groupOf(account), account).deposit(0, 1_000).deposit(1, 1_000).logIn(options);
+        return new TradingDesk(exchange.groupOf(account), account)
+                .deposit(0, 1_000)
+                .deposit(1, 1_000)
+                .logIn(options);
     }
 }

@@ -1,0 +1,75 @@
+package io.kestrel.node;
+
+import io.kestrel.matching.MatchingMachine;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.MatchingCall;
+import io.kestrel.protocol.Streams;
+import io.kestrel.replication.ReplicaView;
+import io.kestrel.stream.Host;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Proposer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A matching leader's watch over the order-management groups whose orders it may have to pull. Their publishers call ten times a
+ * second even with nothing to send, so it needs no message of its own, and logs nothing while all are heard.
+ */
+final class SilenceWatch {
+    private static final long LOOK_NS = 500_000_000;
+
+    private final String group;
+    private final ReplicaView replica;
+    private final Host host;
+    private final Proposer proposer;
+
+    /** By their orders streams, the watched groups that have not been heard since the last look. */
+    private final Map<String, Integer> unheard = new HashMap<>();
+
+    private long term;
+    private long lookedNs;
+    private boolean mayHaveLoggedSilence;
+    private boolean proposing;
+
+    SilenceWatch(String group, ReplicaView replica, Host host, Proposer proposer) {
+        this.group = group;
+        this.replica = replica;
+        this.host = host;
+        this.proposer = proposer;
+    }
+
+    void onHeard(Session sender, String stream) {
+        if (sender.scope() == Scope.NODE) {
+            unheard.remove(stream);
+        }
+    }
+
+    /** Call it on a leader whose machine is at rest. */
+    void poll(long nowNs) {
+        if (!(host.machine() instanceof MatchingMachine matching)) {
+            return;
+        }
+        if (term != replica.term()) {
+            term = replica.term();
+            mayHaveLoggedSilence = !matching.watchedGroups().isEmpty();
+            proposing = false;
+        } else if (nowNs - lookedNs < LOOK_NS || proposing || !replica.hasRoom()) {
+            // One entry at a time, so that a log which stalls gathers no silence.
+            return;
+        } else if (mayHaveLoggedSilence || !unheard.isEmpty()) {
+            log(unheard.values().stream().sorted().toList(), (nowNs - lookedNs) / 1_000_000);
+        }
+        lookedNs = nowNs;
+        unheard.clear();
+        matching.watchedGroups().forEach(oms -> unheard.put(Streams.orders(oms, Streams.source(group)), oms));
+    }
+
+    private void log(List<Integer> silent, long forMs) {
+        mayHaveLoggedSilence = !silent.isEmpty();
+        proposing = true;
+        proposer.propose(
+                new LogCommand.Call(MatchingCall.CODEC.encode(new MatchingCall.Silence(silent, forMs))),
+                applied -> proposing = false);
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.simulator.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A maker with cancel-on-disconnect has three quotes in the book. Any result is the cancel of one. */
+class SilentGroupTest {
+    private final TradingFloor floor = new TradingFloor();
+    private final World world = floor.world;
+
+    SilentGroupTest() {
+        TradingFloor.Seat maker = floor.logOn(
+                TradingFloor.FIRST_ACCOUNT, TraderOptions.DEFAULT.withCancelOnDisconnect(), TradingFloor.WATCHED);
+        maker.order(3, true, TimeInForce.GTC);
+        floor.await("the quotes rest", () -> maker.answers.size() == 3);
+    }
+
+    @Test
+    void theQuotesGoFifteenSecondsAfterTheirGroupWhateverMatchingsClocksAndLeadersDo() {
+        hosts("oms-1").forEach(Host::pause);
+        world.runFor(3 * World.SECONDS);
+        hosts("matching-1").forEach(host -> host.jumpWallClock(3_600_000));
+        world.runFor(3 * World.SECONDS);
+        floor.exchange.awaitLeader(floor.exchange.group("matching-1")).host().crash();
+        hosts("matching-1").forEach(host -> host.jumpWallClock(-3_600_000));
+
+        world.runFor(8_800 * World.MILLIS);
+        assertThat(results()).isZero();
+        world.runFor(2 * World.SECONDS);
+        assertThat(results()).isEqualTo(3);
+    }
+
+    @Test
+    void neitherIdlenessNorShortOutagesNorMatchingsOwnPullAny() {
+        world.runFor(17 * World.SECONDS);
+        for (int outage = 0; outage < 12; outage++) {
+            freeze("oms-1", 2);
+        }
+        freeze("matching-1", 20);
+        assertThat(results()).isZero();
+        assertThat(floor.orders(TradingFloor.FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    private void freeze(String group, int seconds) {
+        hosts(group).forEach(Host::pause);
+        world.runFor(seconds * World.SECONDS);
+        hosts(group).forEach(Host::resume);
+        world.runFor(2 * World.SECONDS);
+    }
+
+    private long results() {
+        return floor.exchange.wiretap().stream("results-1").lastId();
+    }
+
+    private List<Host> hosts(String group) {
+        return floor.exchange.group(group).replicas().stream()
+                .map(Replica::host)
+                .toList();
+    }
+}
