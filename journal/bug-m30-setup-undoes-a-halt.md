@@ -9,7 +9,12 @@ Found by a model that read `Newcomers.copySettings`. Another showed it with real
 **Fix.** The first group is not written to, and only a stricter state is copied. The new group is read first, and that reading is the change's condition, so `setup` fails if it is overtaken, and can be run again.
 The condition alone would not do, since a halt may have reached the new group and not yet the first.
 
-**Left.** By the same reasoning, a `resume` or a change of the default limits can still be undone in a group without accounts, if it has reached that group before `setup` reads it, and reaches `oms-1` only after `setup`
-has read that. Closing it needs one order of such changes across groups. The last test in `NewcomersTest` shows both, and is expected to fail.
+**The rest.** A `resume` or a change of the default limits could still be undone, if it reached the new group before `setup` read
+that, and `oms-1` only afterwards. They now go to `oms-1` first (`Broadcast`). That alone lets a resume which waits for a slow group
+undo a later halt. So for each other group it does as `setup` does: it reads that group, checks that `oms-1` still has the value, and
+writes on the condition of the first reading. A `cancel-only` that eases a halt goes the same way. What `setup` copies sets only admission, so
+an old reading cannot halt [matching](states-in-matching.md). The cost is that resuming needs `oms-1`.
 
-**Tests.** The two in `NewcomersTest` that begin `aHaltOf`. They try every pair of moments at which the halt can reach the groups.
+**Tests.** The two in `NewcomersTest` that begin `aHaltOf`. They try every pair of moments at which the halt can reach the groups. The one that begins `aResumeOrALimit`
+runs the copy before each call of the change, and the change before each call of the copy.
+It failed when the change went to the new group first.

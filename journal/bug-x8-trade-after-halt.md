@@ -12,3 +12,4 @@ yet succeeded. `kestrel check` cannot predict the cancel of an order that a halt
 takes several order-management groups, one of them held up for over 5 s during the halt.
 
 **Tests.** `HaltsTest`, `HaltBesideALostGroupTest`, a property in `MatchingPropertiesTest`, and every fourth seed of the simulator.
+With the check in `Matcher` and the comparison of versions taken out, four cases of `HaltsTest` failed.

@@ -18,3 +18,4 @@ A pull reads every resting order of the matching group, in slices like a sweep. 
 **Left.** A group that still calls but cannot commit is not silent.
 
 **Tests.** `PulledOrdersTest`, `SilentGroupTest`, a property in `MatchingPropertiesTest`, and every fifteenth seed of the simulator.
+With a pull that finds nothing, four cases of `PulledOrdersTest` failed.
