@@ -39,6 +39,8 @@ follower on a fast network is left as soon as before. One that answers slowly ge
 
 `SlowLinksTest` bounds every trade's wait by the delays on its way plus 50 ms. Both rows above were seen to fail, and `PlantedBug` has
 X1 and each half of the gateway's rule. `testing/audit/slow-links` does the same with real processes.
+With 100 ms from matching to order management, its worst fill took 6,147 ms on 0.4.0 with one group of each kind. With the fix and two groups
+it took 123 ms on the built-in bus and 213 ms on Kafka, in one run each.
 
 Three of the first failures were the test's own:
 
