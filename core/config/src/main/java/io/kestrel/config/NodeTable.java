@@ -72,14 +72,10 @@ final class NodeTable {
     /** A data folder under {@code home} is written relative to it, so that a local cluster can be moved whole. */
     static String write(NodeConfig node, Path home) {
         Path dataDir = node.dataDir().startsWith(home) ? home.relativize(node.dataDir()) : node.dataDir();
-        String host = node.address().host();
         return "[[node]]\n"
                 + ClusterFile.line("name", node.name())
                 + ClusterFile.line("group", node.group())
-                + ClusterFile.line(
-                        "address",
-                        (host.contains(":") ? "[" + host + "]" : host) + ":"
-                                + node.address().port())
+                + ClusterFile.line("address", node.address().toString())
                 + ClusterFile.line("data_dir", dataDir.toString())
                 + "heap_mib = " + node.heapMib() + "\n"
                 + portLine("http_port", node.ports().http())

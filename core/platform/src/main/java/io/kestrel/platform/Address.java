@@ -4,6 +4,6 @@ package io.kestrel.platform;
 public record Address(String host, int port) {
     @Override
     public String toString() {
-        return host + ":" + port;
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 }

@@ -16,6 +16,7 @@ final class AddGroupCommand extends ClusterCommand {
 
     @Option(
             names = "--hosts",
+            converter = HostArgument.class,
             paramLabel = "HOST",
             split = ",",
             description = "One for each member. Default: those of the first group of the kind.")

@@ -20,6 +20,7 @@ abstract class ClusterCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException {
         try (Cluster cluster = target.open()) {
+            Ownership.checkBefore(command.name(), cluster.file());
             OldFiles.checkBefore(command.name(), cluster);
             try {
                 run(cluster);

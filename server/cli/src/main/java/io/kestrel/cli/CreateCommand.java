@@ -22,6 +22,7 @@ final class CreateCommand implements Callable<Integer> {
 
     @Option(
             names = "--hosts",
+            converter = HostArgument.class,
             paramLabel = "HOST",
             split = ",",
             required = true,

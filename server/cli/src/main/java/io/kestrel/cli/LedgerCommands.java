@@ -107,6 +107,7 @@ final class LedgerCommands {
     static final class Add extends ClusterCommand {
         @Option(
                 names = "--hosts",
+                converter = HostArgument.class,
                 paramLabel = "HOST",
                 split = ",",
                 description = "One for each. Default: those of oms-1 that have none, if the cluster has only one.")

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Jvm;
+import io.kestrel.operations.Ports;
 import io.kestrel.operations.recovery.GenerationRecord;
 import io.kestrel.platform.Collector;
 import io.kestrel.platform.real.Urgency;
@@ -29,6 +30,7 @@ final class NodeCommand extends ClusterCommand {
     @SuppressWarnings("try") // The claim is only held.
     void run(Cluster cluster) throws IOException {
         NodeConfig node = cluster.config().node(name);
+        Ports.requireReachable(cluster.config(), node);
         if (onlyFlags) {
             Jvm.nodeFlags(cluster.config(), node).forEach(System.out::println);
             Jvm.NODE_ENVIRONMENT.forEach((variable, value) -> System.out.println(variable + "=" + value));

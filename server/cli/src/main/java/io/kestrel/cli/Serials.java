@@ -27,6 +27,7 @@ final class Serials {
 
     static void note(Cluster cluster, Identity key) throws IOException {
         if (!printed(cluster, key).contains(key.serial())) {
+            Ownership.requireFor(cluster.file());
             Files.writeString(
                     fileOf(cluster),
                     prefixOf(key) + key.serial() + "\n",

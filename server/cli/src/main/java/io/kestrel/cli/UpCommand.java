@@ -25,6 +25,7 @@ final class UpCommand implements Callable<Integer> {
         Optional<Path> newDir = target.newDir();
         if (newDir.isEmpty()) {
             try (Cluster old = target.open()) {
+                Ownership.requireFor(old.file());
                 layout.requireAgreement(old);
                 NewLedgers.addIfLocal(old)
                         .forEach(ledger -> System.out.println(

@@ -72,9 +72,9 @@ public final class Endpoints {
 
     /** Where a node serves one of these pages. */
     public static String url(ClusterConfig config, NodeConfig node, String path) {
-        String host = node.address().host();
-        return (config.usesTls() ? "https://" : "http://") + (host.contains(":") ? "[" + host + "]" : host) + ":"
-                + node.ports().http() + path;
+        return (config.usesTls() ? "https://" : "http://")
+                + new Address(node.address().host(), node.ports().http())
+                + path;
     }
 
     private FullHttpResponse health(HttpHeaders request) {

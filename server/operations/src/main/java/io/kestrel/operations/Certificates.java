@@ -4,6 +4,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.real.Authority;
 import io.kestrel.platform.real.Tls;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SNIHostName;
 
 /** The PEM files among a cluster's secrets: {@code authority.pem} and {@code .key}, and such a pair for each node. */
 public final class Certificates {
@@ -25,8 +27,26 @@ public final class Certificates {
         this.config = config;
     }
 
+    /** Returns the host, without the brackets of an IPv6 address. */
+    public static String requireNameable(String host) {
+        if (NetUtil.isValidIpV6Address(host)) {
+            return host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
+        }
+        try {
+            // Java's TLS makes this same check before it compares a name with a certificate.
+            var unused = new SNIHostName(host);
+            return host;
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "TLS cannot name the host '" + host
+                            + "'; give an IP address, or a name of letters, digits, dashes and dots with no dot at its end",
+                    e);
+        }
+    }
+
     /** Gives these nodes new certificates for their present hosts. The first call makes the authority. */
     public void issue(List<NodeConfig> nodes) throws IOException {
+        nodes.forEach(node -> requireNameable(node.address().host()));
         Authority authority = Files.exists(authority()) ? load() : create();
         Files.createDirectories(folder.resolve("nodes"));
         for (NodeConfig node : nodes) {

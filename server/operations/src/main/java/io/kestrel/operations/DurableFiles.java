@@ -2,6 +2,7 @@ package io.kestrel.operations;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.platform.real.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes small files so that a power cut leaves the old one or the new one. */
 public final class DurableFiles {
@@ -21,16 +21,29 @@ public final class DurableFiles {
     }
 
     public static void write(Path file, byte[] bytes) throws IOException {
-        Path folder = requireNonNull(file.toAbsolutePath().getParent());
-        Path draft = Files.createTempFile(
-                folder,
-                ".draft",
-                "",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.write(draft, bytes);
-        sync(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        sync(folder);
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        replace(target, draftBeside(target), bytes);
+    }
+
+    /** Replaces a file's text, and keeps its owner, group and permissions. */
+    public static void edit(Path file, String text) throws IOException {
+        Path target = file.toRealPath();
+        Path draft = Files.copy(
+                target, draftBeside(target), StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+        replace(target, draft, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static Path draftBeside(Path target) throws IOException {
+        return Files.createTempFile(requireNonNull(target.getParent()), ".draft", "", PrivateFiles.NEW_FILE);
+    }
+
+    private static void replace(Path target, Path draft, byte[] bytes) throws IOException {
+        // The file may be read-only.
+        var permissions = Files.getPosixFilePermissions(draft);
+        Files.write(Files.setPosixFilePermissions(draft, PrivateFiles.NEW_FILE.value()), bytes);
+        sync(Files.setPosixFilePermissions(draft, permissions));
+        Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+        sync(requireNonNull(target.getParent()));
     }
 
     public static void sync(Path path) throws IOException {

@@ -54,7 +54,10 @@ public final class FileWatch {
                 text = now;
                 adopt(ClusterFile.parse(now, file));
             }
-        } catch (IOException beingReplaced) {
+        } catch (IOException e) {
+            if (!text.isEmpty()) {
+                log.accept("cannot read the cluster's file, so this process would not start again: " + e);
+            }
             text = "";
         } catch (ConfigException e) {
             log.accept("ignoring the edited file: " + e.getMessage());

@@ -102,7 +102,7 @@ public final class Growth {
         if (config.usesTls()) {
             cluster.secrets().certificates().issue(nodes);
         }
-        DurableFiles.write(cluster.file(), text);
+        DurableFiles.edit(cluster.file(), text);
     }
 
     /** The port above all others. */

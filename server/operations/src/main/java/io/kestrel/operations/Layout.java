@@ -22,7 +22,7 @@ public final class Layout {
     public static final int DEFAULT_PORT = 7400;
     static final int MAX_GROUPS = 64;
     private static final int MAX_GATEWAYS = 256;
-    /** Leaves room under a limit of 20,000 sockets for the traders of a gateway that has died. */
+    /** What a gateway can take under a limit of 20,000 files. One more gateway is made, so that any may die. */
     private static final int ACCOUNTS_PER_GATEWAY = 14_000;
 
     private final Host host;
@@ -50,7 +50,7 @@ public final class Layout {
 
     /** Nodes are dealt to these hosts in turn. */
     public Layout hosts(List<String> names) {
-        names.forEach(name -> ClusterFile.address((name.contains(":") ? "[" + name + "]" : name) + ":1"));
+        names.forEach(name -> ClusterFile.address(new Address(name, 1).toString()));
         hosts = List.copyOf(names);
         return this;
     }
@@ -69,7 +69,7 @@ public final class Layout {
     /** Unless gateways are set too, there will be enough for all of these accounts to connect. */
     public Layout accounts(int count) {
         accounts = within("--accounts", count, 1, ClusterFile.MAX_ACCOUNTS);
-        gatewaysForAccounts = Math.min((count - 1) / ACCOUNTS_PER_GATEWAY + 1, Math.max(3, host.cores()));
+        gatewaysForAccounts = Math.min((count - 1) / ACCOUNTS_PER_GATEWAY + 2, Math.max(4, host.cores()));
         return this;
     }
 

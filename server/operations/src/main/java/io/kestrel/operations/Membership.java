@@ -136,7 +136,7 @@ public final class Membership {
             }
         }
         ClusterFile.parse(text, cluster.file());
-        DurableFiles.write(cluster.file(), text);
+        DurableFiles.edit(cluster.file(), text);
     }
 
     /** A leader that the file no longer lists is known only to its followers. One can be elected at any time. */

@@ -1,8 +1,10 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Address;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,9 +12,10 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.util.Optional;
 
 /** Finds out early, and in the operator's terminal, whether a node could listen on this machine. */
-final class Ports {
+public final class Ports {
     private static final int CONNECT_MS = 1_000;
 
     private Ports() {}
@@ -35,6 +38,29 @@ final class Ports {
         } catch (IOException refused) {
             return false;
         }
+    }
+
+    /** Debian gives a host's own name the address 127.0.1.1, where a node would listen unheard. */
+    public static void requireReachable(ClusterConfig config, NodeConfig node) {
+        String host = node.address().host();
+        Optional<InetAddress> loopback = resolve(host).filter(InetAddress::isLoopbackAddress);
+        if (loopback.isPresent()
+                && !NetUtil.isValidIpV4Address(host)
+                && !NetUtil.isValidIpV6Address(host)
+                && !host.equals("localhost")
+                && config.nodes().stream()
+                        .map(other -> other.address().host())
+                        .distinct()
+                        .flatMap(other -> resolve(other).stream())
+                        .anyMatch(other -> !other.isLoopbackAddress())) {
+            throw new IllegalArgumentException(host + " means " + loopback.get().getHostAddress()
+                    + " on this machine, where no other host could reach " + node.name()
+                    + "; correct /etc/hosts, or give the node an IP address");
+        }
+    }
+
+    private static Optional<InetAddress> resolve(String host) {
+        return Optional.ofNullable(new InetSocketAddress(host, 0).getAddress());
     }
 
     static boolean isFree(int port) {

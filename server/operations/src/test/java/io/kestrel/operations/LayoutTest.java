@@ -30,9 +30,9 @@ class LayoutTest {
     }
 
     @Test
-    void theAccountsAskedForCanAllConnect() {
+    void theAccountsAskedForCanAllConnectAfterAGatewayIsLost() {
         assertThat(new Layout(SMALL).accounts(40_000).toConfig(HOME).members("gateway"))
-                .hasSize(3);
+                .hasSize(4);
     }
 
     @Test

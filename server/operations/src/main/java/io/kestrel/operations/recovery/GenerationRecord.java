@@ -42,7 +42,7 @@ public final class GenerationRecord {
     public void reserve(Plan plan) throws IOException {
         requireUnspent(plan);
         plan.write(created().resolve(plan.generation() + PLANNED));
-        DurableFiles.write(clusterFile, ClusterEdits.withGeneration(Files.readString(clusterFile), plan.generation()));
+        DurableFiles.edit(clusterFile, ClusterEdits.withGeneration(Files.readString(clusterFile), plan.generation()));
     }
 
     /** The highest that the record or the cluster's file knows of. */

@@ -1,0 +1,17 @@
+package io.kestrel.cli;
+
+import io.kestrel.operations.Certificates;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** The host of a new node. */
+final class HostArgument implements ITypeConverter<String> {
+    @Override
+    public String convert(String host) {
+        try {
+            return Certificates.requireNameable(host);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+}
