@@ -1,10 +1,47 @@
 package io.kestrel.protocol;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 /** The accounts {@code first}, {@code first + stride} and so on, up to {@code last} at most. */
 public record AccountRange(int first, int last, int stride) {
     public static final int MAX_ACCOUNT = 16_000_000;
 
     public boolean contains(int account) {
         return account >= first && account <= last && (account - first) % stride == 0;
+    }
+
+    /** The same accounts, with each range joined to the one before it if it continues that. */
+    public static List<AccountRange> merged(List<AccountRange> ranges) {
+        List<AccountRange> merged = new ArrayList<>();
+        for (AccountRange next : ranges.stream().sorted(Comparator.comparingInt(AccountRange::first)).toList()) {
+            int latest = merged.size() - 1;
+            Optional<AccountRange> joined = latest < 0 ? Optional.empty() : merged.get(latest).joinedTo(next);
+            joined.ifPresentOrElse(both -> merged.set(latest, both), () -> merged.add(next));
+        }
+        return merged;
+    }
+
+    /** Whether this holds every account of the other. */
+    public boolean covers(AccountRange other) {
+        return contains(other.first) && contains(other.highest()) && (other.isSingle() || other.stride % stride == 0);
+    }
+
+    private Optional<AccountRange> joinedTo(AccountRange next) {
+        if (covers(next)) {
+            return Optional.of(this);
+        }
+        int step = !isSingle() ? stride : !next.isSingle() ? next.stride : next.first - first;
+        boolean continues = (next.isSingle() || next.stride == step) && (next.first - first) % step == 0 && next.first - highest() <= step;
+        return continues ? Optional.of(new AccountRange(first, next.highest(), step)) : Optional.empty();
+    }
+
+    private int highest() {
+        return last - (last - first) % stride;
+    }
+
+    private boolean isSingle() {
+        return highest() == first;
     }
 }

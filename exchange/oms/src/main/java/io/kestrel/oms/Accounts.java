@@ -69,6 +69,7 @@ final class Accounts {
     private static final int EXTRA_FIELDS = 6;
 
     private static final int RANGE_WORDS = 3;
+    private static final AccountRange NO_ACCOUNTS = new AccountRange(1, 0, 1);
 
     // Flags.
     static final int STOPPED = 1;
@@ -154,7 +155,7 @@ final class Accounts {
     List<AccountRange> ranges() {
         return IntStream.range(0, ranges.length() / RANGE_WORDS)
                 .mapToObj(this::range)
-                .toList();
+.takeWhile(range -> !range.equals(NO_ACCOUNTS))                .toList();
     }
 
     private AccountRange range(int index) {
@@ -163,7 +164,17 @@ final class Accounts {
     }
 
     void place(AccountRange range) {
-        int at = ranges.length();
+        setRange(ranges.length() / RANGE_WORDS, range);
+    }
+
+    void replaceRanges(List<AccountRange> all) {
+        for (int index = Math.max(all.size(), ranges().size()) - 1; index >= 0; index--) {
+            setRange(index, index < all.size() ? all.get(index) : NO_ACCOUNTS);
+        }
+    }
+
+    private void setRange(int index, AccountRange range) {
+        int at = index * RANGE_WORDS;
         ranges.grow(at + RANGE_WORDS);
         ranges.set(at, range.first());
         ranges.set(at + 1, range.last());

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import java.util.stream.Stream;
 import static io.kestrel.oms.RefusedException.refuseIf;
 import static java.util.Objects.requireNonNull;
 
@@ -160,12 +161,20 @@ final class Administration {
                         || range.stride() < 1,
                 "accounts must rise from 1 to at most " + AccountRange.MAX_ACCOUNT + ", with a positive stride");
         List<AccountRange> placed = state.accounts.ranges();
-        if (!placed.contains(range)) {
-            refuseIf(
-                    placed.size() >= Accounts.MAX_RANGES,
-                    "this group holds its limit of " + Accounts.MAX_RANGES + " account ranges");
+        if (state.venue.hasRules5()) {
+            if (placed.stream().noneMatch(held -> held.covers(range))) {
+                List<AccountRange> merged = AccountRange.merged(Stream.concat(placed.stream(), Stream.of(range)).toList());
+                requireRoomForRanges(merged.size());
+                state.accounts.replaceRanges(merged);
+            }
+        } else if (!placed.contains(range)) {
+            requireRoomForRanges(placed.size() + 1);
             state.accounts.place(range);
         }
+    }
+
+    private static void requireRoomForRanges(int count) {
+        refuseIf(count > Accounts.MAX_RANGES, "this group holds its limit of " + Accounts.MAX_RANGES + " account ranges");
     }
 
     private void stop(StopAccount stop) {
