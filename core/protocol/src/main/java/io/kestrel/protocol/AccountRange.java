@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+
 /** The accounts {@code first}, {@code first + stride} and so on, up to {@code last} at most. */
 public record AccountRange(int first, int last, int stride) {
     public static final int MAX_ACCOUNT = 16_000_000;
@@ -15,9 +16,12 @@ public record AccountRange(int first, int last, int stride) {
     /** The same accounts, with each range joined to the one before it if it continues that. */
     public static List<AccountRange> merged(List<AccountRange> ranges) {
         List<AccountRange> merged = new ArrayList<>();
-        for (AccountRange next : ranges.stream().sorted(Comparator.comparingInt(AccountRange::first)).toList()) {
+        for (AccountRange next : ranges.stream()
+                .sorted(Comparator.comparingInt(AccountRange::first))
+                .toList()) {
             int latest = merged.size() - 1;
-            Optional<AccountRange> joined = latest < 0 ? Optional.empty() : merged.get(latest).joinedTo(next);
+            Optional<AccountRange> joined =
+                    latest < 0 ? Optional.empty() : merged.get(latest).joinedTo(next);
             joined.ifPresentOrElse(both -> merged.set(latest, both), () -> merged.add(next));
         }
         return merged;
@@ -33,7 +37,9 @@ public record AccountRange(int first, int last, int stride) {
             return Optional.of(this);
         }
         int step = !isSingle() ? stride : !next.isSingle() ? next.stride : next.first - first;
-        boolean continues = (next.isSingle() || next.stride == step) && (next.first - first) % step == 0 && next.first - highest() <= step;
+        boolean continues = (next.isSingle() || next.stride == step)
+                && (next.first - first) % step == 0
+                && next.first - highest() <= step;
         return continues ? Optional.of(new AccountRange(first, next.highest(), step)) : Optional.empty();
     }
 

@@ -155,7 +155,8 @@ final class Accounts {
     List<AccountRange> ranges() {
         return IntStream.range(0, ranges.length() / RANGE_WORDS)
                 .mapToObj(this::range)
-.takeWhile(range -> !range.equals(NO_ACCOUNTS))                .toList();
+                .takeWhile(range -> !range.equals(NO_ACCOUNTS))
+                .toList();
     }
 
     private AccountRange range(int index) {

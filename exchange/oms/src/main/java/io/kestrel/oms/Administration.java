@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import java.util.stream.Stream;
 import static io.kestrel.oms.RefusedException.refuseIf;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +25,7 @@ import io.kestrel.protocol.TradingState;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Applies operators' changes, and writes each into the audit trail and the changes stream. */
 final class Administration {
@@ -163,7 +163,8 @@ final class Administration {
         List<AccountRange> placed = state.accounts.ranges();
         if (state.venue.hasRules5()) {
             if (placed.stream().noneMatch(held -> held.covers(range))) {
-                List<AccountRange> merged = AccountRange.merged(Stream.concat(placed.stream(), Stream.of(range)).toList());
+                List<AccountRange> merged = AccountRange.merged(
+                        Stream.concat(placed.stream(), Stream.of(range)).toList());
                 requireRoomForRanges(merged.size());
                 state.accounts.replaceRanges(merged);
             }
@@ -174,7 +175,9 @@ final class Administration {
     }
 
     private static void requireRoomForRanges(int count) {
-        refuseIf(count > Accounts.MAX_RANGES, "this group holds its limit of " + Accounts.MAX_RANGES + " account ranges");
+        refuseIf(
+                count > Accounts.MAX_RANGES,
+                "this group holds its limit of " + Accounts.MAX_RANGES + " account ranges");
     }
 
     private void stop(StopAccount stop) {
