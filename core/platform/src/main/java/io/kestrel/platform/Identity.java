@@ -24,6 +24,11 @@ public record Identity(Scope scope, String subject, int serial) {
         return scope != Scope.TRADE && isSubject(subject);
     }
 
+    /** Whether a process must know the revocations before it serves this key. */
+    public boolean isOutside() {
+        return scope != Scope.NODE && !equals(RECOVERY);
+    }
+
     public static boolean isSubject(String name) {
         return name.matches(SUBJECT);
     }

@@ -18,10 +18,17 @@ public final class NodeClient {
     private final Connections connections;
     private final Member node;
     private @Nullable NodeConnection connection;
+    private volatile NodeClient statusSource = this;
 
     NodeClient(Connections connections, Member node) {
         this.connections = connections;
         this.node = node;
+    }
+
+    /** From now on the status is asked for through another client, whose key the node takes even when it has no leader. */
+    public NodeClient askingStatusThrough(NodeClient other) {
+        statusSource = other;
+        return this;
     }
 
     public NodeStatus status(Duration timeout) {
@@ -30,7 +37,7 @@ public final class NodeClient {
 
     /** For asking many nodes at once. See {@link Waiting#forResult}. */
     public CompletableFuture<NodeStatus> statusAsync(Duration timeout) {
-        return ask(open -> open.status(timeout));
+        return statusSource.ask(open -> open.status(timeout));
     }
 
     /** See {@link NodeConnection#control}. */

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -29,13 +30,13 @@ public final class RevokedKeys implements Caller.Answer {
 
     private volatile boolean known;
     private long askedNs;
-    private long knownNs;
+    private volatile long knownNs;
     private int count;
     private @Nullable Identity last;
     private long nextAskNs;
 
     public RevokedKeys(Platform platform, List<Member> omsMembers, Key key) {
-        this(platform, omsMembers, key, ConcurrentHashMap.newKeySet(), new ArrayList<>());
+        this(platform, omsMembers, key, ConcurrentHashMap.newKeySet(), new CopyOnWriteArrayList<>());
     }
 
     /** Follows another group's list, and adds its keys to those of {@code first}, whose group may be lost. */
@@ -58,7 +59,7 @@ public final class RevokedKeys implements Caller.Answer {
         return known;
     }
 
-    /** Whether every revocation that has succeeded is here, since each goes to every group. Ask on the loop. */
+    /** Whether every revocation that has succeeded is here, since each goes to every group. */
     public boolean isCurrent() {
         long nowNs = platform.nanoTime();
         return known

@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import java.util.function.BooleanSupplier;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Allowance;
@@ -30,6 +31,8 @@ public final class Gateway {
     /** A key may ask a thousand times a second. */
     private static final long STATUS_NS = 1_000_000;
 
+    private static final String UNKNOWN = "order management does not answer, so this gateway cannot tell whether the key has been revoked";
+
     private final Platform platform;
     private final String name;
     private final Sessions sessions;
@@ -39,6 +42,8 @@ public final class Gateway {
 
     private final Map<Identity, Allowance> askers = new HashMap<>();
 
+    private BooleanSupplier knowsRevocations = () -> true;
+
     /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
     public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey, Predicate<Identity> revoked) {
         this.revoked = revoked;
@@ -47,6 +52,12 @@ public final class Gateway {
         this.sessions = new Sessions(platform, config, nodeKey);
         platform.network().listen(config.node(nodeName).address(), TraderMessage.MAX_FRAME_BYTES, new Door());
         platform.add(sessions::poll);
+    }
+
+    /** For a gateway whose list of revoked keys can fall behind. An outside key gets no status while it may have. */
+    public Gateway knowingRevocationsWhile(BooleanSupplier current) {
+        knowsRevocations = current;
+        return this;
     }
 
     public Sessions sessions() {
@@ -93,6 +104,9 @@ public final class Gateway {
                 throw new MalformedException("a gateway gives only its status, and only to a read, admin or node key");
             } else if (revoked.test(link.identity())) {
                 link.send(NodeMessage.CODEC.encode(NodeMessage.Rejected.REVOKED));
+                link.close();
+            } else if (link.identity().isOutside() && !knowsRevocations.getAsBoolean()) {
+                link.send(NodeMessage.CODEC.encode(new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, UNKNOWN)));
                 link.close();
             } else {
                 sendStatus(link);

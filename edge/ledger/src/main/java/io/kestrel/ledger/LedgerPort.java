@@ -77,6 +77,9 @@ final class LedgerPort implements Link.Listener {
         if (revocations.contains().test(link.identity())) {
             send(link, NodeMessage.Rejected.REVOKED);
             link.close();
+        } else if (request instanceof NodeMessage.GetStatus && !mayServe(link)) {
+            send(link, new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, UNKNOWN));
+            link.close();
         } else if (request instanceof NodeMessage.GetStatus) {
             send(link, new NodeMessage.Status(ledger.status()));
         } else if (request instanceof NodeMessage.Call call) {
@@ -100,16 +103,17 @@ final class LedgerPort implements Link.Listener {
             return;
         }
         LedgerCall query = LedgerCall.CODEC.decode(call.body());
-        Identity caller = link.identity();
-        if (caller.scope() == Scope.NODE
-                || caller.equals(Identity.RECOVERY)
-                || revocations.known().getAsBoolean()) {
+        if (mayServe(link)) {
             serve(link, call.call(), query);
         } else if (unvetted.size() < MAX_WAITING) {
             unvetted.add(new Unvetted(link, call.call(), query, platform.nanoTime() + VETTING_NS));
         } else {
             send(link, new NodeMessage.Rejected(call.call(), UNKNOWN));
         }
+    }
+
+    private boolean mayServe(Link link) {
+        return !link.identity().isOutside() || revocations.known().getAsBoolean();
     }
 
     private boolean vet(long nowNs) {

@@ -76,7 +76,7 @@ record NodeStart(
     void serve(RevokedKeys revoked) throws IOException {
         serve(caller -> revoked.contains(caller)
                 ? Endpoints.REVOKED
-                : revoked.isKnown() ? "" : "order management has yet to say whether the key is revoked");
+                : revoked.isCurrent() ? "" : "order management has yet to say whether the key is revoked");
     }
 
     /** Watches the file and serves the HTTP port until the loop ends. See {@link Endpoints#open}. */

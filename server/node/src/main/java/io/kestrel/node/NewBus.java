@@ -128,11 +128,16 @@ final class NewBus {
 
     /** Ends the session unless its message may be served. A caller that was only too early dials again. */
     boolean screen(Session session, NodeMessage message) {
-        if (done || session.scope() == Scope.NODE || session.link.identity().equals(Identity.RECOVERY)) {
+        if (done || !session.link.identity().isOutside()) {
             return true;
         }
         if (refuses(session.link.identity())) {
             session.closeAsRevoked();
+            return false;
+        }
+        if (message instanceof NodeMessage.GetStatus && mustAskFirst(true)) {
+            session.send(new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, "it waits for " + AWAITED));
+            session.close();
             return false;
         }
         if (message instanceof NodeMessage.GetStatus

@@ -20,7 +20,7 @@ import org.agrona.DirectBuffer;
 final class Port implements Link.Listener {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
     private static final String UNKNOWN = "this node hears no leader, so it cannot tell whether the key has been"
-            + " revoked. Only restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
+            + " revoked. Only status, restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
 
     interface Listener {
         void onMessage(Session session, NodeMessage message);
@@ -110,6 +110,9 @@ final class Port implements Link.Listener {
             session.send(new NodeMessage.Rejected(control.call(), UNKNOWN));
         } else if (message instanceof NodeMessage.Subscribe range && range.lastId() != Long.MAX_VALUE) {
             session.send(new NodeMessage.Rejected(range.subscription(), UNKNOWN));
+        } else if (message instanceof NodeMessage.GetStatus) {
+            session.send(new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, UNKNOWN));
+            session.close();
         } else {
             // A reader that follows the stream looks for another member.
             session.close();

@@ -58,7 +58,7 @@ final class Revocations {
         return all;
     }
 
-    /** Whether this node is still finding out. Any thread may ask. */
+    /** Whether this node may have missed one. Any thread may ask. */
     boolean areAwaited() {
         return awaited;
     }
@@ -74,7 +74,7 @@ final class Revocations {
     }
 
     private boolean areKnownFor(Identity key, long timeNs) {
-        return key.scope() == Scope.NODE || key.equals(Identity.RECOVERY) || isCurrent(timeNs);
+        return !key.isOutside() || isCurrent(timeNs);
     }
 
     /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */
@@ -83,7 +83,7 @@ final class Revocations {
             return false;
         }
         // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
-        return (message instanceof NodeMessage.Control
+        return (message instanceof NodeMessage.Control || message instanceof NodeMessage.GetStatus
                         || (message instanceof NodeMessage.Subscribe
                                 && !lag.replica().isRecovering()))
                 && !areKnownFor(key, arrivedNs);
@@ -92,14 +92,14 @@ final class Revocations {
     /** Returns whether any answer may have changed. */
     boolean poll(long nowNs) {
         boolean changed = false;
-        if (nowNs - lookedNs >= (awaited ? 0 : LOOK_NS)) {
+        if (nowNs - lookedNs >= (awaited && !alone ? 0 : LOOK_NS)) {
             changed = look(nowNs);
         }
         if (applied.size() != host.revoked().size()) {
             applied = host.revoked();
             changed = true;
         }
-        awaited = !alone && !isCurrent(nowNs);
+        awaited = !isCurrent(nowNs);
         return changed;
     }
 

@@ -172,11 +172,15 @@ public final class Cluster implements AutoCloseable {
                         < lastId;
     }
 
-    /** With the cluster's secret, a ledger is read even while order management cannot say which keys are revoked. */
+    /** With the cluster's secret, a status and a ledger's record are read even from a node that cannot tell which keys are revoked. */
     public NodeClient node(String name) {
         NodeConfig node = config.node(name);
-        return (givenKey == null && node.group().equals(NodeConfig.LEDGER) ? unrevocable() : connections())
-                .node(node.member());
+        NodeClient usual = connections().node(node.member());
+        if (givenKey != null) {
+            return usual;
+        }
+        NodeClient sure = unrevocable().node(node.member());
+        return node.group().equals(NodeConfig.LEDGER) ? sure : usual.askingStatusThrough(sure);
     }
 
     private synchronized Connections unrevocable() {

@@ -94,7 +94,7 @@ final class PracticeVenue implements Closeable {
             for (NodeConfig node : config.nodes()) {
                 start(node);
             }
-            connections = new Connections(key(Scope.ADMIN, CONSUMER), Tls.NONE);
+            connections = new Connections(key(Scope.ADMIN, Identity.RECOVERY.subject()), Tls.NONE);
             own(connections::close);
             bus = connections.bus(stream -> config.members("bus-1"));
             openMarket();

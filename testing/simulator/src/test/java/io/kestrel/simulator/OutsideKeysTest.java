@@ -64,7 +64,7 @@ class OutsideKeysTest {
         follower.host().start();
 
         assertThat(ask(follower, LEAVER, node -> node.status(PATIENCE))).contains("revoked");
-        assertThat(ask(follower, STAYER, node -> node.status(PATIENCE))).isEqualTo(SERVED);
+        assertThat(ask(follower, STAYER, node -> node.status(PATIENCE))).contains("cannot tell");
         assertThat(ask(follower, STAYER, OutsideKeysTest::rehearse)).contains("cannot tell");
         assertThat(ask(follower, Identity.RECOVERY, OutsideKeysTest::rehearse)).isEqualTo(SERVED);
     }
@@ -117,7 +117,8 @@ class OutsideKeysTest {
 
         String answer = ask(follower, LEAVER, node -> node.status(PATIENCE));
 
-        KnownBug.expectFailure("T2", () -> assertThat(answer).isNotEqualTo(SERVED));
+        assertThat(answer).contains("cannot tell");
+        assertThat(ask(follower, Identity.RECOVERY, node -> node.status(PATIENCE))).isEqualTo(SERVED);
     }
 
     @ParameterizedTest
