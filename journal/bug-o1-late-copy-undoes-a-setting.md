@@ -6,7 +6,7 @@ new link, was answered, and exited. `kestrel halt` succeeded. TCP then retransmi
 **Cause.** Calls were only idempotent. That says nothing about their order, and a leader logged every copy that reached it. The same held for every
 setting, and for registering and retiring consumers.
 
-**Fix.** There are two parts.
+**First fix.** There are two parts.
 
 - *A condition, under rules 4.* A change carries the audit trail's next number, which its sender read first. The group remembers its last 4,096 changes
   (`RecentChanges`). Among those since that number, the same call gives its first answer again, and another value of the same setting refuses the call. If
@@ -33,9 +33,15 @@ and check `LAST_SETTING_STANDS`. They catch the planted bug `LATE_CHANGE_TAKES_E
 **Cost.** One more query for each change or registration, 160 KB of state, and a reconnect after a leader's pause. Of two conflicting changes at
 the same moment, one may be refused. An order's path is unchanged.
 
-**Open for older clients, with no fix possible.** An older client that is still waiting sends its call again on a new link. If the first copy had been applied and only its
+**What that left.** An older client that is still waiting sends its call again on a new link. If the first copy had been applied and only its
 answer was lost, it is applied twice, and undoes what another operator did in between. Compare two runs. In one, `resume` is applied, its answer is lost, `halt` is applied,
 and the client resends. In the other, the answer arrives, the client exits, `halt` is applied, and the operator runs `resume` anew. The new leader sees the same log, the same key, a new link,
-the same call number (each process starts afresh) and the same bytes. It must do nothing in the first and resume in the second. Only refusing these clients would close it,
-and their programs must go on working. The client that resends has not been answered or abandoned, and its caller is told that the venue is open, which is true.
-`LateCallsTest.aCopyFromAnOlderClientUndoesNothing` is expected to fail.
+the same call number (each process starts afresh) and the same bytes. It must do nothing in the first and resume in the second.
+
+**Second fix.** So a leader now keeps a setting, registration or retirement out of the log unless it has a condition. Transfers have keys, and revocations and listings only add, so they need none.
+Conditions count only from rules 4, which now start without waiting for an absent member, since no release that lacks them can join. What is set in the moment before they start, once in a cluster's life, is still unprotected.
+
+`RecentSettings` is gone, and so is all that `LateCopies` knew of settings. The rest of that class could not go: until rules 5 start, a bus leader of 0.4.0 sends its list of consumers with no condition.
+
+`LateCallsTest.aSettingWithoutAConditionIsKeptOutOfTheLog` and `BusSharesTest.aRegistrationOrRetirementWithout...` were seen to fail without the refusals. They replace a test that
+asked for two identical calls to be told apart. `LateCopyTest` now sends conditions, and a late `resume` must lose even if its caller still waits.

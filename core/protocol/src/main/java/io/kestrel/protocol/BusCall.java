@@ -30,7 +30,7 @@ public sealed interface BusCall {
     sealed interface Registration extends BusCall {
         String TOO_OLD = "too many consumers have changed since this was sent; send it again if it is still wanted";
 
-        /** See {@link #after}. Zero is not checked. */
+        /** See {@link #after}. An operator must not send zero, which is not checked. */
         long nextNumber();
 
         /** The same call, to be refused if the opposite has been done to the consumer since these cursors were read. */

@@ -200,7 +200,14 @@ public final class BusMachine implements Machine {
         if (own && BusCall.isReserved(caller.subject())) {
             return "the name " + caller.subject() + " is the cluster's own; use a read key of another name";
         }
-        return query || operator || own ? "" : "this needs an admin key, or a read key issued to the consumer's name";
+        if (!query && !operator && !own) {
+            return "this needs an admin key, or a read key issued to the consumer's name";
+        }
+        // A reader registers nothing, and a node only itself, again and again while it runs.
+        boolean mayUndo = call instanceof BusCall.Retire || caller.scope() == Scope.ADMIN;
+        return mayUndo && call instanceof BusCall.Registration change && change.nextNumber() == 0
+                ? "a registration or retirement must carry the bus's next number, as Bus.call sends it"
+                : "";
     }
 
     /**

@@ -39,7 +39,7 @@ final class CallRules {
             if (caller.scope() != Scope.ADMIN) {
                 return "a change needs an admin key";
             }
-            return caller.equals(admin.by()) ? objection(admin.change()) : "a change must name the key that sends it";
+            return caller.equals(admin.by()) ? objection(admin) : "a change must name the key that sends it";
         }
         if (caller.scope() != Scope.NODE) {
             return call.getClass().getSimpleName() + " needs a node's key";
@@ -57,6 +57,14 @@ final class CallRules {
             return "an amount of memory is negative";
         }
         return "";
+    }
+
+    /** A copy of a setting that has no condition cannot be told from a new one, and would undo what was set in between. */
+    private static String objection(OmsCall.Admin admin) {
+        String error = objection(admin.change());
+        return error.isEmpty() && admin.nextAuditNumber() == 0 && admin.change().setting().isPresent()
+                ? "a setting must carry the audit trail's next number, as OmsClient.change sends it"
+                : error;
     }
 
     private static String objection(OmsChange change) {

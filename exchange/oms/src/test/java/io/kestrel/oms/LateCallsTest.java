@@ -59,7 +59,6 @@ class LateCallsTest {
     @MethodSource("settings")
     void anAbandonedChangeIsRefusedAfterALaterOne(OmsChange first, OmsChange second) {
         OmsCall abandoned = prepare(first);
-        // A client that names no number overtakes it just the same.
         oms.apply(second);
 
         assertThat(send(abandoned)).asString().contains("has been changed since");
@@ -131,16 +130,15 @@ class LateCallsTest {
         assertThat(notes()).isEqualTo(noteOf(1));
     }
 
-    /** Such a call has the same bytes as a new one. */
-    @Test
-    void aCopyFromAnOlderClientUndoesNothing() {
-        OmsCall copy = new OmsCall.Admin(TestOms.ADMIN, RESUME);
-        send(copy);
-        send(prepare(HALT));
-        send(copy);
-        TradingState state = oms.venue().state();
+    /** Its copy would have the same bytes as a new one. */
+    @ParameterizedTest
+    @MethodSource("settings")
+    void aSettingWithoutAConditionIsKeptOutOfTheLog(OmsChange first, OmsChange second) {
+        for (OmsChange change : List.of(first, second)) {
+            OmsCall call = new OmsCall.Admin(TestOms.ADMIN, change);
 
-        KnownBug.expectFailure("O1", () -> assertThat(state).isEqualTo(TradingState.HALTED));
+            assertThat(oms.machine.vet(TestOms.ADMIN, false, OmsCall.CODEC.encode(call))).contains("must carry");
+        }
     }
 
     @Test

@@ -1,56 +1,40 @@
 package io.kestrel.node;
 
 import io.kestrel.platform.Scope;
-import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.replication.ReplicaView;
-import io.kestrel.stream.Host;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Keeps a command out of the log if it may be a copy that its caller has finished with. This is all that protects commands
- * that carry no condition. It concerns only callers who watch the lead: they ask several times a second, number their
- * calls upwards, and send the unanswered ones again on a new link.
+ * Keeps a command out of the log if it may be a copy that its caller has finished with. This is all that protects the copy of a
+ * bus's consumers until that has a version. It concerns only callers who watch the lead: they number their calls upwards, and
+ * send the unanswered ones again on a new link.
  */
 final class LateCopies {
-    private static final int RULES_WITH_CONDITIONS = 4;
-
-    /** A command that sets {@code name}, which may undo one that set {@code rival}. */
-    private record Setting(String name, String rival, boolean hasCondition) {
-        Setting(String name, boolean hasCondition) {
-            this(name, name, hasCondition);
-        }
-    }
-
     private static final class Watcher {
-        final long sender;
+        /** The bus groups whose consumers another link has sent since this one began. */
+        final Set<Integer> overtaken = new HashSet<>();
+
         long lastCommand = Long.MIN_VALUE;
         boolean outlivedLead;
-        boolean overtaken;
-
-        Watcher(long sender) {
-            this.sender = sender;
-        }
     }
 
     private final ReplicaView replica;
-    private final Host host;
-    private final String groupKind;
+    private final boolean isOms;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
-    private final RecentSettings settings = new RecentSettings();
 
-    LateCopies(ReplicaView replica, Host host, String groupKind) {
+    LateCopies(ReplicaView replica, boolean isOms) {
         this.replica = replica;
-        this.host = host;
-        this.groupKind = groupKind;
+        this.isOms = isOms;
     }
 
     void onWatch(Session session) {
-        closeIfOvertaken(session, watchers.computeIfAbsent(session, first -> new Watcher(settings.join())));
+        watchers.computeIfAbsent(session, first -> new Watcher());
     }
 
     /** What was sent to this node as leader may have been answered by another. */
@@ -63,20 +47,17 @@ final class LateCopies {
      * again. A repeat on a sound link needs nothing: its original is answered there.
      */
     boolean admits(Session session, NodeMessage.Call call) {
-        if (!replica.isLeading()) {
+        Watcher watcher = watchers.get(session);
+        if (watcher == null || call.query() || !replica.isLeading()) {
             return true;
         }
-        Watcher watcher = watchers.get(session);
-        if (call.query()) {
-            // Queries that overlap would put off the close for ever.
-            return watcher == null || !watcher.overtaken;
-        }
-        Setting setting = settingOf(session.scope(), call.body());
-        if (watcher != null && !isFresh(session, watcher, call.call(), setting)) {
+        if (!watcher.outlivedLead && call.call() <= watcher.lastCommand) {
             return false;
         }
-        if (setting != null) {
-            settings.add(setting.name, watcher == null ? RecentSettings.STRANGER : watcher.sender);
+        watcher.lastCommand = call.call();
+        if (watcher.outlivedLead || (isOms && session.scope() == Scope.NODE && !admitsList(watcher, call))) {
+            session.close();
+            return false;
         }
         return true;
     }
@@ -85,60 +66,16 @@ final class LateCopies {
         watchers.remove(session);
     }
 
-    private boolean isFresh(Session session, Watcher watcher, long call, @Nullable Setting setting) {
-        if (watcher.outlivedLead) {
-            session.close();
-            return false;
+    private boolean admitsList(Watcher sender, NodeMessage.Call call) {
+        if (Codec.isOfKind(call.body(), OmsCall.KeepConsumers.class)
+                && OmsCall.CODEC.decode(call.body()) instanceof OmsCall.KeepConsumers keep
+                && keep.list().version() == 0) {
+            if (sender.overtaken.contains(keep.busGroup())) {
+                return false;
+            }
+            watchers.values().forEach(watcher -> watcher.overtaken.add(keep.busGroup()));
+            sender.overtaken.remove(keep.busGroup());
         }
-        if (call <= watcher.lastCommand) {
-            return false;
-        }
-        watcher.lastCommand = call;
-        if (setting != null && settings.isOvertaken(setting.rival, watcher.sender)) {
-            watcher.overtaken |= !(setting.hasCondition && checksConditions());
-        }
-        closeIfOvertaken(session, watcher);
-        return !watcher.overtaken;
-    }
-
-    /** Its earlier commands are answered first, or they would be sent again too. */
-    private static void closeIfOvertaken(Session session, Watcher watcher) {
-        if (watcher.overtaken && session.unansweredBytes == 0) {
-            session.close();
-        }
-    }
-
-    private boolean checksConditions() {
-        return host.machine().rules().started() >= RULES_WITH_CONDITIONS;
-    }
-
-    private @Nullable Setting settingOf(Scope sender, DirectBuffer command) {
-        if (groupKind.equals("oms") && (sender == Scope.ADMIN || sender == Scope.NODE)) {
-            return settingOf(OmsCall.CODEC.decode(command));
-        }
-        if (groupKind.equals("bus")
-                && sender == Scope.ADMIN
-                && BusCall.CODEC.decode(command) instanceof BusCall.Registration change) {
-            boolean hasCondition = change.nextNumber() != 0;
-            String cursor = change.consumer() + " of " + change.stream();
-            return change instanceof BusCall.Retire
-                    ? new Setting("retire " + cursor, "register " + cursor, hasCondition)
-                    : new Setting("register " + cursor, "retire " + cursor, hasCondition);
-        }
-        return null;
-    }
-
-    private @Nullable Setting settingOf(OmsCall call) {
-        if (call instanceof OmsCall.Admin admin) {
-            return admin.change()
-                    .setting()
-                    .map(name -> new Setting(name, admin.nextAuditNumber() != 0))
-                    .orElse(null);
-        } else if (call instanceof OmsCall.KeepConsumers keep) {
-            return new Setting("consumers of bus " + keep.busGroup(), false);
-        } else if (call instanceof OmsCall.StoreNotes save && !checksConditions()) {
-            return new Setting("notes of account " + save.account(), false);
-        }
-        return null;
+        return true;
     }
 }

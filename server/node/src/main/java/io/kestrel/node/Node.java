@@ -113,7 +113,7 @@ public final class Node {
                 pressures,
                 confirmations,
                 platform.nanoTime());
-        lateCopies = new LateCopies(replica, host, Streams.kind(group));
+        lateCopies = new LateCopies(replica, isOms);
         feeds = new Feeds(platform, group, replica, buffers, relays, tuning.streamSegmentBytes());
         detour = new Detour(platform, replica, replica.handovers(), routes, settings.electionTimeoutNs());
         memory = new MemorySurvey(platform, group, replica, host, proposer, new Survey(platform, key), config);

@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** A leader that knows newer rules than its log uses asks its members, and starts them once all know them. */
 final class RulesSurvey {
+    /** A release that lacks these cannot join, so they wait for no member. Under earlier ones a late copy could undo a setting. */
+    private static final int KNOWN_TO_ALL = 4;
+
     private final Platform platform;
     private final ReplicaView replica;
     private final Host host;
@@ -51,7 +54,7 @@ final class RulesSurvey {
             replica.members().forEach(member -> ask(member, rules));
         }
         int common = replica.members().stream()
-                .mapToInt(member -> known.getOrDefault(member, 0))
+                .mapToInt(member -> known.getOrDefault(member, Math.min(KNOWN_TO_ALL, rules.known())))
                 .min()
                 .orElse(0);
         if (common > rules.started() && replica.hasRoom()) {

@@ -91,10 +91,15 @@ public final class Operator {
     }
 
     void register(String stream, String consumer) {
-        call(config.busOf(stream), false, BusCall.CODEC.encode(new BusCall.Register(stream, consumer)), body -> {});
+        call(config.busOf(stream), false, BusCall.CODEC.encode(new BusCall.Register(stream, consumer, 1)), body -> {});
     }
 
     public void change(int omsGroup, OmsChange change) {
+        if (change.setting().isPresent()) {
+            callOms(omsGroup, new OmsCall.GetVenue(), OmsReply.Venue.class, seen ->
+                    callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change, seen), OmsReply.Done.class, done -> {}));
+            return;
+        }
         // No scenario reuses a transfer's key by mistake, so the other groups are named without being asked.
         List<Integer> groups =
                 IntStream.rangeClosed(1, config.groups("oms")).boxed().toList();

@@ -122,11 +122,11 @@ abstract class GreedyCaller implements Conversation {
             String stream = "awaited-" + client.next();
             BusCall call = switch (client.random.nextInt(20)) {
                 case 0 -> new BusCall.Commit(Streams.trades(1), "ledger", 1);
-                case 1 -> new BusCall.Retire(Streams.results(1), "oms-1");
+                case 1 -> new BusCall.Retire(Streams.results(1), "oms-1", 1);
                 case 2 -> new BusCall.Register(MONSTROUS, name);
                 case 3, 4, 5 -> new BusCall.Commit(stream, name, client.random.nextLong());
-                case 6, 7, 8 -> new BusCall.Retire(stream, name);
-                default -> new BusCall.Register(stream, name);
+                case 6, 7, 8 -> new BusCall.Retire(stream, name, 1);
+                default -> new BusCall.Register(stream, name, 1);
             };
             send(link, new NodeMessage.Call(client.next(), false, BusCall.CODEC.encode(call)));
         }

@@ -95,7 +95,7 @@ class BusSharesTest {
     void noReadKeyMovesTheCursorOfALedgerOrOfOrderManagement() {
         for (String name : List.of("ledger", "ledger-2", "ledger-node-east", "oms-1")) {
             for (BusCall call :
-                    List.of(new BusCall.Commit("trades-1", name, 1), new BusCall.Retire("trades-1", name))) {
+                    List.of(new BusCall.Commit("trades-1", name, 1), new BusCall.Retire("trades-1", name, 1))) {
                 assertThat(vet(Scope.READ, name, call)).contains("the cluster's own");
                 assertThat(vet(Scope.NODE, "ledger-1", call)).isEmpty();
             }
@@ -131,6 +131,14 @@ class BusSharesTest {
             assertThat(refusal == null).isEqualTo(serial < Host.MAX_REVOKED);
         }
         assertThat(host.revoked()).hasSize(Host.MAX_REVOKED);
+    }
+
+    @Test
+    void aRegistrationOrRetirementWithoutAConditionIsKeptOutOfTheLog() {
+        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Register("trades-1", "risk"))).contains("must carry");
+        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Retire("trades-1", "risk"))).contains("must carry");
+        assertThat(vet(Scope.READ, "risk", new BusCall.Retire("trades-1", "risk"))).contains("must carry");
+        assertThat(vet(Scope.NODE, "oms-1-a", new BusCall.Register("results-1", "oms-1"))).isEmpty();
     }
 
     private String vet(Scope scope, String subject, BusCall call) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A link holds a client's resume until after its halt. Like those of older releases, its changes carry no condition. */
+/** A link holds a client's resume until after its halt. */
 class LateCopyTest {
     private final TradingFloor floor = new TradingFloor();
     private final Operator operator = floor.exchange.operator();
@@ -35,8 +35,9 @@ class LateCopyTest {
 
     @Test
     void theSameLeaderIgnoresIt() {
+        OmsCall resume = prepare(new OmsChange.SetTrading(0, TradingState.OPEN));
         stallFor(6 * World.SECONDS);
-        set(TradingState.OPEN);
+        sendAndAwait(resume);
         set(TradingState.HALTED);
         floor.world.runFor(4 * World.SECONDS);
 
@@ -45,9 +46,10 @@ class LateCopyTest {
 
     @Test
     void aLeaderThatHasJustReturnedIgnoresIt() {
+        OmsCall resume = prepare(new OmsChange.SetTrading(0, TradingState.OPEN));
         long startNs = floor.world.nowNs();
         stallFor(800 * World.MILLIS);
-        operator.change(1, new OmsChange.SetTrading(0, TradingState.OPEN));
+        operator.callOms(1, resume, OmsReply.Done.class, done -> {});
         floor.world.runFor(10 * World.MILLIS);
         Replica second = floor.exchange.group("oms-1").others(first).get(0);
         handOver(first, second);
@@ -61,7 +63,7 @@ class LateCopyTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneThatIsOnlyJustLateTakesEffectOnlyIfItsCallerStillWaits(boolean waits) {
+    void oneThatIsOnlyJustLateTakesNoEffectEvenIfItsCallerStillWaits(boolean waits) {
         Caller slow = slowCaller();
         long call = send(slow, new OmsChange.SetTrading(0, TradingState.OPEN));
         floor.world.runFor(20 * World.MILLIS);
@@ -71,7 +73,7 @@ class LateCopyTest {
         set(TradingState.HALTED);
         floor.world.runFor(2 * World.SECONDS);
 
-        assertThat(state()).isEqualTo(waits ? TradingState.OPEN : TradingState.HALTED);
+        assertThat(state()).isEqualTo(TradingState.HALTED);
         assertThat(slow.unanswered()).isZero();
     }
 
@@ -108,19 +110,21 @@ class LateCopyTest {
     @Test
     void aCallThatHasOnlyBeenSlowKeepsItsLink() {
         List<SimLink> links = List.copyOf(floor.world.network().linksOf(operator.host()));
+        OmsCall halt = prepare(new OmsChange.SetTrading(0, TradingState.HALTED));
         stallFor(1_500 * World.MILLIS);
-        set(TradingState.HALTED);
+        sendAndAwait(halt);
 
         assertThat(floor.world.network().linksOf(operator.host())).containsAll(links);
     }
 
     @Test
     void aResendOnTheSameLinkIsNotLogged() {
+        OmsCall halt = prepare(new OmsChange.SetTrading(0, TradingState.HALTED));
         long before = venue().nextAuditNumber();
         floor.world.network().linksOf(operator.host()).stream()
                 .filter(link -> link.remote().equals(first.host()))
                 .forEach(link -> link.peer().stall(2_500 * World.MILLIS));
-        set(TradingState.HALTED);
+        sendAndAwait(halt);
 
         assertThat(venue().nextAuditNumber()).isEqualTo(before + 1);
     }
@@ -132,8 +136,17 @@ class LateCopyTest {
         return callers.get(0);
     }
 
-    private static long send(Caller caller, OmsChange change) {
-        return send(caller, false, new OmsCall.Admin(Operator.KEY.identity(), change), () -> {});
+    private OmsCall prepare(OmsChange change) {
+        return new OmsCall.Admin(Operator.KEY.identity(), change, venue());
+    }
+
+    private void sendAndAwait(OmsCall call) {
+        operator.callOms(1, call, OmsReply.Done.class, done -> {});
+        floor.await("the change is made", operator::isIdle);
+    }
+
+    private long send(Caller caller, OmsChange change) {
+        return send(caller, false, prepare(change), () -> {});
     }
 
     private static void keepAsking(Caller caller) {
