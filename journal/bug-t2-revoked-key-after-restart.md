@@ -34,8 +34,10 @@ A new leader also drops what was prepared by a key that its log revokes, which a
 **A bug from this fix.** A model that tested it ran `restore --key-file`. The ledgers refused the key, the restore took that for an empty record, and a revocation was forgotten.
 `restore` and `force-admission` now refuse the option (`RestorePlanTest.aCopyOfAStoredPlan...`). `restart` made the same mistake when it asked what a ledger alone holds, and now fails (`LostGroupTest`).
 
-**What is left.** A process that cannot tell still gives its status and metrics to any key that it does not know to be revoked. Those hold no orders or balances,
-and a good key needs them most when there is no leader. The two cannot be told apart there, so `aReplicaThatIsCutOffTells...NotEvenItsStatus` is expected to fail.
+**Status and metrics.** A process that could not tell still gave these to any key that it did not know to be revoked, since a good key needs them most when there is no leader.
+The two keys cannot be told apart there, so now both are refused, by replicas, gateways and ledgers alike. Commands that have the cluster's secret ask for a status with its key, so they still see an outage.
+The price is that Prometheus, under TLS, loses such a process's metrics; `KestrelNodeDown` and `KestrelNoLeader` fire without them. Any key still learns a replica's term, members and whether it leads, which clients need to find a leader.
+`aReplicaThatIsCutOffTells...NotEvenItsStatus` failed until then, and `MonitoringTest` covers gateways and ledgers.
 
 **Cost.** `revoke` takes 2.1 s longer, except for a trader's key. With `--key-file`, a replica that has no leader cannot be read or forced, and a ledger cannot be read while no
 order-management group has a leader. Gateways and ledgers ask for the list twice a second. Heartbeats are at most 250 ms apart, and they and their answers are up to 10 bytes longer;
