@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -8,10 +7,10 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

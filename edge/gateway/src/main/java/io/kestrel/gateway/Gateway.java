@@ -1,6 +1,5 @@
 package io.kestrel.gateway;
 
-import java.util.function.BooleanSupplier;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Allowance;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
@@ -31,7 +31,8 @@ public final class Gateway {
     /** A key may ask a thousand times a second. */
     private static final long STATUS_NS = 1_000_000;
 
-    private static final String UNKNOWN = "order management does not answer, so this gateway cannot tell whether the key has been revoked";
+    private static final String UNKNOWN =
+            "order management does not answer, so this gateway cannot tell whether the key has been revoked";
 
     private final Platform platform;
     private final String name;

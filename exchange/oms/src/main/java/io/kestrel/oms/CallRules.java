@@ -62,7 +62,9 @@ final class CallRules {
     /** A copy of a setting that has no condition cannot be told from a new one, and would undo what was set in between. */
     private static String objection(OmsCall.Admin admin) {
         String error = objection(admin.change());
-        return error.isEmpty() && admin.nextAuditNumber() == 0 && admin.change().setting().isPresent()
+        return error.isEmpty()
+                        && admin.nextAuditNumber() == 0
+                        && admin.change().setting().isPresent()
                 ? "a setting must carry the audit trail's next number, as OmsClient.change sends it"
                 : error;
     }

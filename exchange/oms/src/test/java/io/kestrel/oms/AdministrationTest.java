@@ -139,7 +139,9 @@ class AdministrationTest {
         OmsChange halt = new OmsChange.SetTrading(0, TradingState.HALTED);
         for (Scope scope : Scope.values()) {
             Identity key = new Identity(scope, "1", 1);
-            assertThat(vet(key, false, new OmsCall.Admin(key, halt, oms.venue())).isEmpty()).isEqualTo(scope == Scope.ADMIN);
+            assertThat(vet(key, false, new OmsCall.Admin(key, halt, oms.venue()))
+                            .isEmpty())
+                    .isEqualTo(scope == Scope.ADMIN);
             assertThat(vet(key, false, new OmsCall.SetPressure(0, Pressure.FULL))
                             .isEmpty())
                     .isEqualTo(scope == Scope.NODE);

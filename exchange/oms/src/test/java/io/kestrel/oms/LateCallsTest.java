@@ -13,7 +13,6 @@ import io.kestrel.protocol.OmsChange.StopAccount;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -137,7 +136,8 @@ class LateCallsTest {
         for (OmsChange change : List.of(first, second)) {
             OmsCall call = new OmsCall.Admin(TestOms.ADMIN, change);
 
-            assertThat(oms.machine.vet(TestOms.ADMIN, false, OmsCall.CODEC.encode(call))).contains("must carry");
+            assertThat(oms.machine.vet(TestOms.ADMIN, false, OmsCall.CODEC.encode(call)))
+                    .contains("must carry");
         }
     }
 

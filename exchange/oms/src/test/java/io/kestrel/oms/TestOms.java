@@ -135,7 +135,11 @@ final class TestOms {
         return command(
                 ADMIN,
                 new OmsCall.Admin(
-                        ADMIN, change, 0, IntStream.range(1, group).boxed().toList(), change.setting().isPresent() ? venue().nextAuditNumber() : 0));
+                        ADMIN,
+                        change,
+                        0,
+                        IntStream.range(1, group).boxed().toList(),
+                        change.setting().isPresent() ? venue().nextAuditNumber() : 0));
     }
 
     void apply(OmsChange change) {

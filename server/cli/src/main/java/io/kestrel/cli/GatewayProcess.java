@@ -27,7 +27,8 @@ final class GatewayProcess {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.pace(PACE_NS));
             loop.execute(() -> loop.shareWrites(writers));
-            Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains).knowingRevocationsWhile(revoked::isCurrent));
+            Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
+                    .knowingRevocationsWhile(revoked::isCurrent));
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
         }

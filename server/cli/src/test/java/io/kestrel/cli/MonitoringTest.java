@@ -126,12 +126,18 @@ class MonitoringTest {
             local.ok("stop oms-1-a");
             assertThat(get(cluster, "ledger-1", "/metrics", key).status()).isEqualTo(401);
             for (String node : List.of("ledger-1", "gateway-1")) {
-                awaitPage(cluster, node, "/metrics", nextKey, new Page(401, "order management has yet to say whether the key is revoked\n"));
+                awaitPage(
+                        cluster,
+                        node,
+                        "/metrics",
+                        nextKey,
+                        new Page(401, "order management has yet to say whether the key is revoked\n"));
             }
             assertThat(local.ok("status --key-file " + local.keyFile("read watcher")))
                     .anyMatch(line -> line.matches("ledger-1 .*cannot tell.*"))
                     .anyMatch(line -> line.matches("gateway-1 .*cannot tell.*"));
-            assertThat(cluster.node("gateway-1").status(TestCluster.PATIENCE).role()).isEqualTo("serving");
+            assertThat(cluster.node("gateway-1").status(TestCluster.PATIENCE).role())
+                    .isEqualTo("serving");
             local.ok("stop ledger-1");
             local.ok("start ledger-1");
             local.awaitStatus(

@@ -5,7 +5,6 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.NodeMessage;

@@ -2,7 +2,6 @@ package io.kestrel.node;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.Lag;
@@ -83,7 +82,8 @@ final class Revocations {
             return false;
         }
         // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
-        return (message instanceof NodeMessage.Control || message instanceof NodeMessage.GetStatus
+        return (message instanceof NodeMessage.Control
+                        || message instanceof NodeMessage.GetStatus
                         || (message instanceof NodeMessage.Subscribe
                                 && !lag.replica().isRecovering()))
                 && !areKnownFor(key, arrivedNs);

@@ -18,7 +18,6 @@ import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,7 +117,8 @@ class OutsideKeysTest {
         String answer = ask(follower, LEAVER, node -> node.status(PATIENCE));
 
         assertThat(answer).contains("cannot tell");
-        assertThat(ask(follower, Identity.RECOVERY, node -> node.status(PATIENCE))).isEqualTo(SERVED);
+        assertThat(ask(follower, Identity.RECOVERY, node -> node.status(PATIENCE)))
+                .isEqualTo(SERVED);
     }
 
     @ParameterizedTest

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class Operator {
 
     private final ClusterConfig config;
     private final Host host;
+    private final Map<Integer, Deque<OmsChange>> settings = new HashMap<>();
     private final Map<String, Caller> callers = new TreeMap<>();
     private final List<Errand> errands = new ArrayList<>();
     private final Deque<Retry> retries = new ArrayDeque<>();
@@ -96,8 +98,11 @@ public final class Operator {
 
     public void change(int omsGroup, OmsChange change) {
         if (change.setting().isPresent()) {
-            callOms(omsGroup, new OmsCall.GetVenue(), OmsReply.Venue.class, seen ->
-                    callOms(omsGroup, new OmsCall.Admin(KEY.identity(), change, seen), OmsReply.Done.class, done -> {}));
+            Deque<OmsChange> queue = settings.computeIfAbsent(omsGroup, group -> new ArrayDeque<>());
+            queue.add(change);
+            if (queue.size() == 1) {
+                setFirst(omsGroup, queue);
+            }
             return;
         }
         // No scenario reuses a transfer's key by mistake, so the other groups are named without being asked.
@@ -112,6 +117,19 @@ public final class Operator {
             } else if (!(reply instanceof OmsReply.Done)) {
                 throw new Violation(Rule.PROGRESS, change + " got " + reply);
             }
+        });
+    }
+
+    /** One at a time, or the later of two would be refused as overtaken. */
+    private void setFirst(int omsGroup, Deque<OmsChange> queue) {
+        callOms(omsGroup, new OmsCall.GetVenue(), OmsReply.Venue.class, seen -> {
+            OmsCall call = new OmsCall.Admin(KEY.identity(), queue.getFirst(), seen);
+            callOms(omsGroup, call, OmsReply.Done.class, done -> {
+                queue.removeFirst();
+                if (!queue.isEmpty()) {
+                    setFirst(omsGroup, queue);
+                }
+            });
         });
     }
 

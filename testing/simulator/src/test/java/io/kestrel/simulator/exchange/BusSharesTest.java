@@ -135,10 +135,14 @@ class BusSharesTest {
 
     @Test
     void aRegistrationOrRetirementWithoutAConditionIsKeptOutOfTheLog() {
-        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Register("trades-1", "risk"))).contains("must carry");
-        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Retire("trades-1", "risk"))).contains("must carry");
-        assertThat(vet(Scope.READ, "risk", new BusCall.Retire("trades-1", "risk"))).contains("must carry");
-        assertThat(vet(Scope.NODE, "oms-1-a", new BusCall.Register("results-1", "oms-1"))).isEmpty();
+        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Register("trades-1", "risk")))
+                .contains("must carry");
+        assertThat(vet(Scope.ADMIN, "operator", new BusCall.Retire("trades-1", "risk")))
+                .contains("must carry");
+        assertThat(vet(Scope.READ, "risk", new BusCall.Retire("trades-1", "risk")))
+                .contains("must carry");
+        assertThat(vet(Scope.NODE, "oms-1-a", new BusCall.Register("results-1", "oms-1")))
+                .isEmpty();
     }
 
     private String vet(Scope scope, String subject, BusCall call) {
