@@ -42,6 +42,16 @@ Five alternating runs on an idle 32-core AMD EPYC, of 0c21d149 and of the genera
 
 The medians, 458 against 452 ns and 5.82 against 6.14 million, lie within each other's ranges.
 
+The whole path was timed in four more pairs, with `./kestrel bench --warm-up 10 --seconds 15 --fault none`. Its waits follow
+what the host withheld, and show no difference.
+
+| | Handwritten | Generated |
+| --- | --- | --- |
+| A trade's p50, in ms | 6.3, 6.2, 5.8, 7.3 | 5.6, 6.1, 6.6, 6.5 |
+| A trade's p99 | 13.0, 11.7, 11.4, 19.1 | 10.9, 11.4, 12.8, 21.7 |
+| The cluster's cores | 14.0, 13.8, 13.6, 14.5 | 13.3, 13.7, 14.4, 14.0 |
+| Seconds withheld | 12.8, 0.8, 1.0, 12.7 | 0.5, 0.7, 2.4, 6.3 |
+
 ## Missing cases
 
 | Option | Verdict |

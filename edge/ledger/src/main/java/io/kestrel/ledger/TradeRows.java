@@ -1,6 +1,7 @@
 package io.kestrel.ledger;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
@@ -108,6 +109,7 @@ final class TradeRows implements Rows {
         columns[12][row] = trade.sellerRequest;
     }
 
+    @EveryField(of = Trade.class)
     private Trade read(ResultSet row) throws SQLException {
         trade.matchingGroup = row.getInt(2);
         trade.resultId = row.getLong(3);

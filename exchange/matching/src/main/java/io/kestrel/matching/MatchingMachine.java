@@ -8,6 +8,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.MatchingCall;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
@@ -161,6 +162,8 @@ public final class MatchingMachine implements Machine {
         } else if (directive instanceof Directive.Protect protect) {
             pull.protect(protect);
             silences.onBlock(omsGroup, true);
+        } else if (directive != null) {
+            throw new NoOtherCase(directive);
         }
     }
 

@@ -7,7 +7,6 @@ import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
@@ -53,7 +52,6 @@ final class MatchingLink {
         this.omsGroup = omsGroup;
         this.state = state;
         this.outboxes = outboxes;
-        amend.action = Action.AMEND;
         states = new TradingStates(state, this);
         protection = new Protection(state, this);
     }
@@ -109,16 +107,8 @@ final class MatchingLink {
         return state.sent.add(group, request.slot, request.number);
     }
 
-    @SuppressWarnings("EnumOrdinal") // As on the wire.
     private void writeAmend(Incoming request, Writer out) {
-        amend.account = request.account;
-        amend.number = request.number;
-        amend.instrument = request.instrument;
-        amend.tif = request.tif() == TimeInForce.POST.ordinal() ? TimeInForce.POST : TimeInForce.GTC;
-        amend.price = request.price;
-        amend.quantity = request.quantity;
-        amend.target = request.target;
-        amend.totalBefore = request.totalBefore;
+        request.copyTo(amend);
         amend.write(out);
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.oms;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
@@ -103,6 +104,8 @@ final class Receipts {
             matching.states.onNotice(matchingGroup, told);
         } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
+        } else if (!(notice instanceof Notice.Pulled)) {
+            throw new NoOtherCase(notice);
         }
     }
 

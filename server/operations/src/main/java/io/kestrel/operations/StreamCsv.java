@@ -4,6 +4,8 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.EveryField;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Report;
@@ -96,6 +98,9 @@ public final class StreamCsv {
         return out;
     }
 
+    @EveryField(
+            of = Result.class,
+            except = {"to", "takerBuys"})
     private void result(StringBuilder row) {
         result.read(message);
         boolean fill = result.kind == Result.Kind.FILL;
@@ -112,6 +117,7 @@ public final class StreamCsv {
         tradeId(row, fill ? TradeId.of(sourceGroup, id, result) : null);
     }
 
+    @EveryField(of = Trade.class, except = "generation")
     private void trade(StringBuilder row) {
         row.append(trade.read(message).matchingGroup);
         field(row, trade.resultId);
@@ -136,6 +142,8 @@ public final class StreamCsv {
             state(row, set.state(), set.instrument());
         } else if (directive instanceof Directive.Restrict restrict) {
             state(row, restrict.state(), restrict.instrument());
+        } else {
+            throw new NoOtherCase(directive);
         }
     }
 
@@ -143,6 +151,7 @@ public final class StreamCsv {
         row.append("0,0,").append(label(state)).append(',').append(instrument).append(",,,,,");
     }
 
+    @EveryField(of = Request.class, except = "totalBefore")
     private void order(StringBuilder row) {
         if (Directive.isOne(message)) {
             directive(row, Directive.CODEC.read(message));
@@ -168,6 +177,9 @@ public final class StreamCsv {
         time(row, receipt.timeMs());
     }
 
+    @EveryField(
+            of = BookChange.class,
+            except = {"generation", "resultId"})
     private void change(StringBuilder row) {
         boolean level = change.read(message).kind != BookChange.Kind.LAPSED;
         row.append(label(change.kind));
