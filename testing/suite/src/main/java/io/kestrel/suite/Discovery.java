@@ -13,7 +13,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.platform.commons.support.AnnotationSupport;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.engine.TestSource;
 import org.junit.platform.engine.TestTag;
+import org.junit.platform.engine.support.descriptor.ClassSource;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.TagFilter;
@@ -45,15 +47,16 @@ final class Discovery {
         Map<String, List<Check>> checksByJob = new LinkedHashMap<>();
         for (TestIdentifier test :
                 plan.getRoots().stream().flatMap(root -> methods(plan, root)).toList()) {
-            MethodSource source = (MethodSource) test.getSource().orElseThrow();
+            TestSource source = test.getSource().orElseThrow();
+Class<?> type = source instanceof MethodSource method ? method.getJavaClass() : ((ClassSource) source).getJavaClass();
             var check = new Check(
                     test.getUniqueId(),
-                    source.getClassName().replace("io.kestrel.", ""),
-                    source.getMethodName(),
+                    type.getName().replace("io.kestrel.", ""),
+                    source instanceof MethodSource method ? method.getMethodName() : "all",
                     test.getTags().contains(TestTag.create("production-flags")));
             if (wanted.test(module, check)) {
                 checksByJob
-                        .computeIfAbsent(jobName(module, source.getJavaClass(), check), name -> new ArrayList<>())
+                        .computeIfAbsent(jobName(module, type, check), name -> new ArrayList<>())
                         .add(check);
             }
         }
@@ -62,8 +65,9 @@ final class Discovery {
                 .toList();
     }
 
+    /** A parameterized class shows its methods only as it runs, so it stands for them. */
     private static Stream<TestIdentifier> methods(TestPlan plan, TestIdentifier node) {
-        return node.getSource().orElse(null) instanceof MethodSource
+        return node.getSource().filter(source -> source instanceof MethodSource || plan.getChildren(node).isEmpty()).isPresent()
                 ? Stream.of(node)
                 : plan.getChildren(node).stream().flatMap(child -> methods(plan, child));
     }
