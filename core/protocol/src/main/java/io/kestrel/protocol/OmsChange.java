@@ -21,8 +21,8 @@ public sealed interface OmsChange {
      * gives the first reply, a refusal too, or an error if the movements differ. Once that reply has had to make room,
      * the key is refused. With several order-management groups it must be sent with {@code OmsClient.transfer}.
      *
-     * @param issuedMs the Unix time at which the key was made, the same in every resend, or zero. Without it a new key
-     *     can be mistaken for an old one, once the group has had many millions
+     * @param key best a {@link DatedKey}, since a plain one can be mistaken for one of many millions of old ones
+     * @param issuedMs the key's time for the fourth rules and earlier. Later ones ignore it
      */
     @Tag(1)
     record Transfer(
@@ -31,7 +31,7 @@ public sealed interface OmsChange {
         public static final String OVERLOADED = "the venue is overloaded";
 
         public Transfer(String key, List<Movement> movements) {
-            this(key, movements, 0);
+            this(key, movements, DatedKey.timeMs(key));
         }
     }
 

@@ -295,6 +295,9 @@ public final class OmsMachine implements Machine {
         }
         if (version >= 5) {
             state.memory.startLayout(OmsState.LAYOUT_OF_RULES_5);
+            if (before < 3 && !state.accounts.ranges().isEmpty()) {
+                state.peers.awaitCount();
+            }
         }
         if (before < 2 && version >= 2) {
             state.startRules2();

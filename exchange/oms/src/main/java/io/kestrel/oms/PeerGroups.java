@@ -10,6 +10,8 @@ import java.util.List;
  * tells, matter for the keys that they paid before the third rules.
  */
 final class PeerGroups {
+    private static final int AWAITED = -1;
+
     private final LongArray count;
 
     PeerGroups(Memory memory) {
@@ -18,14 +20,29 @@ final class PeerGroups {
 
     /** Zero until a leader has said. */
     int count() {
-        return (int) count.get(0);
+        return (int) Math.max(0, count.get(0));
     }
 
     void setCount(int groups) {
-        count.set(0, groups);
+        // A leader says zero if it proposed this before it saw the third rules start.
+        if (groups != 0 || !isAwaited()) {
+            count.set(0, groups);
+        }
+    }
+
+    /** For a group that ran before the third rules, when a higher one could pay a key without reserving it here. */
+    void awaitCount() {
+        count.set(0, AWAITED);
+    }
+
+    private boolean isAwaited() {
+        return count.get(0) == AWAITED;
     }
 
     void requireAllOthers(int own, List<Integer> clearedBy) {
+        RefusedException.refuseIf(
+                isAwaited(),
+                "this group has just been upgraded, and has yet to learn of the others; send the same transfer again, under the same key");
         int groups = Math.max(own, count());
         for (int other = 1; other <= groups; other++) {
             if (other != own && !clearedBy.contains(other)) {

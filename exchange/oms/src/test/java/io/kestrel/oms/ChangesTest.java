@@ -36,7 +36,7 @@ class ChangesTest {
         trade();
         assertThat(changes()).isEmpty();
 
-        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        upgrade();
 
         List<Change> opening = changes();
         assertThat(opening).allMatch(change -> change.afterTradeId() == 1 && change.timeMs() == oms.timeMs);
@@ -58,7 +58,7 @@ class ChangesTest {
 
     @Test
     void eachAppliedChangeIsWrittenOnceAndPlacedAmongTheTrades() {
-        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        upgrade();
         changes();
         OmsChange deposit = new OmsChange.Transfer("a", List.of(new Movement(1, 0, 100), new Movement(2, 1, 9)));
         oms.apply(deposit);
@@ -85,7 +85,7 @@ class ChangesTest {
 
     @Test
     void aRestoreAndAForcedAdmissionOpenAgainInSlices() {
-        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        upgrade();
         oms.apply(new OmsChange.Transfer(
                 "many",
                 IntStream.rangeClosed(1, 5_000)
@@ -121,7 +121,7 @@ class ChangesTest {
             assertThat(Change.CODEC.encode(change).capacity()).isLessThanOrEqualTo(Writer.MAX_MESSAGE_BYTES);
         }
 
-        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        upgrade();
         Identity operator = new Identity(Scope.ADMIN, "😀".repeat(64), 1);
         List<Movement> movements = List.of(new Movement(1, 0, 1));
         assertThat(oms.command(operator, new OmsCall.Admin(operator, new OmsChange.Transfer(longest, movements))))
@@ -177,5 +177,11 @@ class ChangesTest {
         List<Change> changes = TestStream.decode(stream.block(readId, stream.lastId()), Change.CODEC::read);
         readId = stream.lastId();
         return changes;
+    }
+
+    /** As the leader of the only group does. */
+    private void upgrade() {
+        oms.apply(new OmsChange.SetRules(OmsMachine.RULES_VERSION));
+        oms.command(TestOms.NODE, new OmsCall.SetMemory(0, 0, 0, 1));
     }
 }

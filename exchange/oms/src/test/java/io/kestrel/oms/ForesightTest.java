@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Position;
@@ -69,6 +70,7 @@ class ForesightTest {
     @Test
     void anInstrumentMayBeListedMeanwhile() {
         exchange.startRules(OmsMachine.RULES_VERSION);
+        exchange.groupOf(1).command(TestOms.NODE, new OmsCall.SetMemory(0, 0, 0, 1));
         desk.deposit(1, 1_000);
         Request order = Requests.buy(1, 1, 10, 7);
         order.instrument = 9;

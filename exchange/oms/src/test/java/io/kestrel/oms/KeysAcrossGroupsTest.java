@@ -65,6 +65,20 @@ class KeysAcrossGroupsTest {
     }
 
     @Test
+    void anUpgradedGroupPaysNothingUntilItKnowsOfTheHigherOnes() {
+        exchange = Exchange.underRules(2, 3, 1, 3);
+        assertThat(pay("old", 2, List.of())).isEqualTo(PAID);
+        exchange.startRules(5);
+
+        assertThat(pay("old", 1, List.of())).isInstanceOf(OmsReply.Failed.class);
+        assertThat(transfer("new", 1)).isInstanceOf(OmsReply.Failed.class);
+        tell(3);
+        assertNotClearedBy(2, pay("old", 1, List.of()));
+        assertThat(transfer("new", 1)).isEqualTo(PAID);
+        assertThat(deposited()).isEqualTo(2);
+    }
+
+    @Test
     void aGroupThatIsStillOnEarlierRulesGivesUpTheKeyThatItClears() {
         exchange = Exchange.underRules(2, 3, 1, 3);
         exchange.groupOf(1).startRules(3);

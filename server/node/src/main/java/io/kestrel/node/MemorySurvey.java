@@ -89,6 +89,8 @@ final class MemorySurvey {
         if (survey.poll(nowNs, membersOf(groups))) {
             groups.forEach(group -> membersOf(List.of(group)).forEach(member -> ask(group, member)));
         }
+        // Transfers wait for the number of groups.
+        hasNews |= oms.rules().started() >= 5 && oms.capacities().memory().omsGroups() == 0;
         if (hasNews && replica.hasRoom()) {
             hasNews = false;
             proposeIfChanged(oms.capacities().memory(), oms.rules().started());

@@ -15,8 +15,8 @@ import org.junit.platform.commons.support.AnnotationSupport;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.engine.TestSource;
 import org.junit.platform.engine.TestTag;
-import org.junit.platform.engine.support.descriptor.ClassSource;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.engine.support.descriptor.ClassSource;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.TagFilter;
 import org.junit.platform.launcher.TestIdentifier;
@@ -48,7 +48,9 @@ final class Discovery {
         for (TestIdentifier test :
                 plan.getRoots().stream().flatMap(root -> methods(plan, root)).toList()) {
             TestSource source = test.getSource().orElseThrow();
-Class<?> type = source instanceof MethodSource method ? method.getJavaClass() : ((ClassSource) source).getJavaClass();
+            Class<?> type = source instanceof MethodSource method
+                    ? method.getJavaClass()
+                    : ((ClassSource) source).getJavaClass();
             var check = new Check(
                     test.getUniqueId(),
                     type.getName().replace("io.kestrel.", ""),
@@ -67,7 +69,10 @@ Class<?> type = source instanceof MethodSource method ? method.getJavaClass() : 
 
     /** A parameterized class shows its methods only as it runs, so it stands for them. */
     private static Stream<TestIdentifier> methods(TestPlan plan, TestIdentifier node) {
-        return node.getSource().filter(source -> source instanceof MethodSource || plan.getChildren(node).isEmpty()).isPresent()
+        return node.getSource()
+                        .filter(source -> source instanceof MethodSource
+                                || plan.getChildren(node).isEmpty())
+                        .isPresent()
                 ? Stream.of(node)
                 : plan.getChildren(node).stream().flatMap(child -> methods(plan, child));
     }
