@@ -34,6 +34,7 @@ Rows marked *new* had no bound, or a useless one. The others were checked by rea
 | | Unread reports; other answers | Its part of 64 MiB; 2 MiB more | Read again from the stream; closed |
 | | Unread status | 1 MiB a link, at 1,000 answers a second for a key | Closed |
 | | *New:* closed connections that timers still know | A few dozen bytes each, for 10 s. A heartbeat of 300 s had kept each whole connection for up to 150 s | |
+| | *New:* closed sessions that waited for a group with no leader | 3 s. `Reading` had kept them for the whole outage | |
 | FIX and WebSocket | Connections | `PortQuota` | `unavailable`, or the oldest stranger goes |
 | | *New:* anything before the first message: TLS, HTTP requests and their refusals, control frames | 64 KiB read and 64 KiB unread, for 5 s | Closed |
 | | *New:* input after the gateway's close | None reaches a codec | |

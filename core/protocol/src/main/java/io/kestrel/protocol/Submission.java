@@ -50,7 +50,7 @@ public final class Submission {
     /** How far the client has followed the reports stream. Zero if that is not known. */
     public long streamId;
 
-    /** How long before this was written the client may have sent its logon, or zero. */
+    /** How long before this was written the client may have sent its logon. Only gateways of 0.4.0 gave it. */
     public long ageMs;
 
     /** Whether a login is from a gateway of an {@link OldRelease}. */
@@ -65,7 +65,8 @@ public final class Submission {
     /**
      * Starts a session and fences the account's older one. Answered with {@link Report.Kind#LOGGED_IN} or
      * {@link Report.Kind#LOGIN_REFUSED}. A login is refused as {@link Outcome#FENCED} if the account's latest one was a
-     * later attempt of the same client, or was another client's and this one lacks {@link #TAKE_OVER}.
+     * later attempt of the same client, or was another client's and this one lacks {@link #TAKE_OVER}. The first
+     * after a restore or a forced admission needs that too.
      *
      * @param token the client's random ID, above its count of attempts in the low {@link #ATTEMPT_BITS}
      * @param gateway random, and new each time that the gateway's process starts
@@ -78,13 +79,13 @@ public final class Submission {
     /** The same, from a client that holds the account's reports through {@code lastReport}. */
     public static void login(
             Writer batch, int account, long token, int keySerial, long gateway, int options, long lastReport) {
-        login(batch, account, token, keySerial, gateway, options, lastReport, 0, 0, 0);
+        login(batch, account, token, keySerial, gateway, options, lastReport, 0, 0);
     }
 
     /**
-     * The same, from a gateway that has seen the reports stream up to {@code nextReportId}, exclusive. A take-over is refused
-     * as {@link Outcome#TOO_OLD} if the account has had a login since then, or in the last {@code ageMs}. The client has
-     * followed that stream to {@code streamId}, which after a restore can show that it was ousted.
+     * The same, from a gateway that had seen the reports stream up to {@code nextReportId}, exclusive, when the client's connection
+     * opened. A take-over is refused as {@link Outcome#TOO_OLD} if the account has had a login since then. The client has
+     * followed that stream to {@code streamId}, which only the fourth rules use.
      */
     public static void login(
             Writer batch,
@@ -95,8 +96,7 @@ public final class Submission {
             int options,
             long lastReport,
             long nextReportId,
-            long streamId,
-            long ageMs) {
+            long streamId) {
         begin(batch, Kind.LOGIN)
                 .varint(account)
                 .varint(token)
@@ -105,8 +105,7 @@ public final class Submission {
                 .u8(options)
                 .varint(lastReport)
                 .varint(nextReportId)
-                .varint(streamId)
-                .varint(ageMs);
+                .varint(streamId);
         batch.endMessage();
     }
 

@@ -17,6 +17,8 @@ public final class AccountFeed {
     /** How often a reader with no reports of its own is told how far the stream has come. */
     private static final long PROGRESS_NS = 5_000_000;
 
+    private static final long IDLE_PROGRESS_NS = 20_000_000;
+
     private final ReportSorter sorter;
     private final MessageBuffer buffer;
     private final long subscription;
@@ -138,7 +140,8 @@ public final class AccountFeed {
 
     /** Returns whether it sent anything. */
     boolean sendIfDue(long nowNs) {
-        boolean due = after != null && (picked.length() > 0 || sentBytes == 0 || nowNs - sentNs >= PROGRESS_NS);
+        long gapNs = accounts.isEmpty() ? IDLE_PROGRESS_NS : PROGRESS_NS;
+        boolean due = after != null && (picked.length() > 0 || sentBytes == 0 || nowNs - sentNs >= gapNs);
         if (due) {
             send(nowNs);
         }

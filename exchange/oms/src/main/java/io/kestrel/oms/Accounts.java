@@ -128,6 +128,11 @@ final class Accounts {
         }
     }
 
+    /** Whether a restore or a forced admission may have lost a login, and none has come since. The slot may be {@link Pool#NONE}. */
+    boolean mayHaveLostLogin(int slot) {
+        return has(slot, RESTORED) || (detail(slot, LOGINS) == 0 && reportsStart.get(0) != 0);
+    }
+
     /**
      * If a trader may hold reports that were lost, the numbers leap, so that whoever resumes from before is told of it.
      * The client that logged in last is known to hold none, but nothing shows where another got its reports.

@@ -124,27 +124,30 @@ final class Sessions {
         long logins = accounts.detail(slot, Accounts.LOGINS);
         long ousted = accounts.detail(slot, Accounts.OUSTED_TOKEN);
         boolean wasOusted = ousted != 0 && isSameClient(login.token, ousted);
-        // A restore may have lost the latest login, but an ousted client has ended, and made none.
-        boolean mayBeLatest = accounts.has(slot, Accounts.RESTORED)
-                && !(state.venue.hasRules4() && (wasOusted || leftBeforeLatestLogin(slot, login)));
-        if (logins == 0 || mayBeLatest || isLive(slot, login.token)) {
+        boolean takesOver = (login.options & Submission.TAKE_OVER) != 0;
+        boolean guesses = !state.venue.hasRules5();
+        boolean ownerless = !guesses && accounts.mayHaveLostLogin(slot);
+        if (ownerless && !takesOver) {
+            return Outcome.FENCED;
+        }
+        if (logins == 0 || (guesses && mayBeLatest(slot, login, wasOusted)) || isLive(slot, login.token)) {
             return Outcome.ACCEPTED;
         }
         long latest = accounts.detail(slot, Accounts.TOKEN);
         if (isSameClient(login.token, latest)) {
             return login.token > latest ? Outcome.ACCEPTED : Outcome.FENCED;
         }
-        if (!wasOusted && hadTakenOverBeforeRestore(slot, login)) {
+        if (guesses && !wasOusted && hadTakenOverBeforeRestore(slot, login)) {
             return Outcome.ACCEPTED;
         }
         // A gateway may repeat the very login that has since been ousted, with its right to take over.
-        if ((login.options & Submission.TAKE_OVER) == 0 || (wasOusted && login.token <= ousted)) {
+        if (!takesOver || (wasOusted && login.token <= ousted)) {
             return Outcome.FENCED;
         }
-        return isOvertaken(slot, login) ? Outcome.TOO_OLD : Outcome.ACCEPTED;
+        return !ownerless && isOvertaken(slot, login) ? Outcome.TOO_OLD : Outcome.ACCEPTED;
     }
 
-    /** The ID covers a login's way from its gateway, and the age its wait there. A clock that stands or steps back refuses none. */
+    /** Whether the account has had a login since this one's connection opened. The age is in logins from 0.4.0's gateways. */
     private boolean isOvertaken(int slot, Submission login) {
         if (loginReportId(slot) == 0) {
             return false;
@@ -152,6 +155,12 @@ final class Sessions {
         long sinceMs = leases.logTimeMs() - loginTimesMs.get(slot);
         return (login.nextReportId != 0 && loginReportId(slot) >= login.nextReportId)
                 || (sinceMs > 0 && sinceMs < login.ageMs);
+    }
+
+    /** A restore may have lost the latest login, but an ousted client has ended, and made none. */
+    private boolean mayBeLatest(int slot, Submission login, boolean wasOusted) {
+        return accounts.has(slot, Accounts.RESTORED)
+                && !(state.venue.hasRules4() && (wasOusted || leftBeforeLatestLogin(slot, login)));
     }
 
     /** A session gets no stream ID beyond the login that ends it. */

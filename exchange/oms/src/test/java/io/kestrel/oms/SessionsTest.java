@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
-import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -17,7 +16,6 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -82,125 +80,8 @@ class SessionsTest {
     }
 
     private Report takeOver(long nextReportId) {
-        oms.submit(batch -> Submission.login(
-                batch, 1, ANN + 1, 1, GATEWAY, TAKE_OVER, Submission.NOT_RESUMING, nextReportId, 0, 0));
-        return oms.reports().get(0);
-    }
-
-    @Test
-    void aRestoreDoesNotLetTheOustedClientBackIn() {
-        login(ANN + 1, TAKE_OVER);
-        login(BOB + 1, TAKE_OVER);
-        oms.machine.startGeneration(2);
-
-        assertThat(login(ANN + 2, 0).outcome).isEqualTo(Outcome.FENCED);
-        assertThat(login(BOB + 2, 0).session).isEqualTo(3);
-    }
-
-    @Test
-    void aRestoreTellsEarlierClientsFromOneWhoseLoginItHasLost() {
-        long carol = 3L << Submission.ATTEMPT_BITS;
-        long dave = 4L << Submission.ATTEMPT_BITS;
-        login(ANN + 1, TAKE_OVER);
-        long annsId = oms.venue().lastReportId();
-        login(BOB + 1, TAKE_OVER);
-        login(carol + 1, TAKE_OVER);
-        long davesId = oms.venue().lastReportId() + 1;
-        oms.machine.startGeneration(2);
-
-        assertThat(resume(ANN + 2, annsId).outcome).isEqualTo(Outcome.FENCED);
-        assertThat(resume(dave + 2, davesId).session).isEqualTo(4);
-    }
-
-    @Test
-    void aTakeOverThatARestoreHasLostStandsWhoeverReturnsFirst() {
-        long carol = 3L << Submission.ATTEMPT_BITS;
-        long sinceRestore = Generations.start(2);
-        login(ANN + 1, TAKE_OVER);
-        oms.machine.startGeneration(2);
-
-        assertThat(resume(ANN + 2, 0, 0).session).isEqualTo(2);
-        assertThat(resume(ANN + 3, sinceRestore, 0).session).isEqualTo(3);
-        assertThat(resume(BOB + 2, 9, 0).session).isEqualTo(4);
-        assertThat(resume(ANN + 4, sinceRestore, 0).outcome).isEqualTo(Outcome.FENCED);
-        assertThat(resume(carol + 2, 5, 0).outcome).isEqualTo(Outcome.FENCED);
-
-        login(ANN + 5, TAKE_OVER);
-        assertThat(resume(carol + 3, 20, 0).outcome).isEqualTo(Outcome.FENCED);
-    }
-
-    /** Ann's connection opened 100 ms before Bob's login, which her gateway had seen when it passed hers on. */
-    @Test
-    void aTakeOverThatWaitsInItsGatewayAndAgainOnItsWayOustsNobody() {
-        login(BOB + 1, TAKE_OVER);
-        long nextId = oms.venue().lastReportId() + 1;
-        long inGatewayMs = 500;
-        long onItsWayMs = 1_000;
-        oms.timeMs += inGatewayMs - 100 + onItsWayMs;
-        oms.submit(batch -> Submission.login(batch, 1, ANN + 1, 1, GATEWAY, TAKE_OVER, 0, nextId, 0, inGatewayMs));
-        Report.Kind answer = oms.reports().get(0).kind;
-
-        KnownBug.expectFailure("O4", () -> assertThat(answer).isEqualTo(Report.Kind.LOGIN_REFUSED));
-    }
-
-    @Test
-    void aLostTakeOverStandsThoughNoReportHasFollowedIt() {
-        login(ANN + 1, TAKE_OVER);
-        oms.machine.startGeneration(2);
-        resume(ANN + 2, 0, 0);
-        Report.Kind answer = resume(BOB + 2, 0, 0).kind;
-
-        KnownBug.expectFailure("O12", () -> assertThat(answer).isEqualTo(Report.Kind.LOGGED_IN));
-    }
-
-    /** The account had no reports, but the heartbeats of Bob's session had taken him further in the stream. */
-    @Test
-    void aLostTakeOverStandsThoughOnlyAStreamIdShowsIt() {
-        long carol = 3L << Submission.ATTEMPT_BITS;
-        login(ANN + 1, TAKE_OVER);
-        long annsId = oms.venue().lastReportId();
-        oms.machine.startGeneration(2);
-        oms.leapReportsTo(Generations.start(2));
-
-        assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
-        assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
-        long bobsSession = resume(BOB + 2, annsId + 9).session;
-        Outcome anns = resume(ANN + 4, oms.venue().lastReportId()).outcome;
-        KnownBug.expectFailure("O12", () -> assertThat(bobsSession).isEqualTo(4));
-        KnownBug.expectFailure("O12", () -> assertThat(anns).isEqualTo(Outcome.FENCED));
-        assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
-
-        login(ANN + 5, TAKE_OVER);
-        assertThat(resume(carol + 3, annsId + 20).outcome).isEqualTo(Outcome.FENCED);
-    }
-
-    @Test
-    void aSuccessorThatHadOnlyJustCaughtUpReturnsAfterARestore() {
-        login(ANN + 1, TAKE_OVER);
-        long caughtUpId = oms.venue().lastReportId();
-        login(ANN + 2, 0);
-        oms.machine.startGeneration(2);
-        Report.Kind answer = resume(BOB + 2, caughtUpId).kind;
-
-        KnownBug.expectFailure("O12", () -> assertThat(answer).isEqualTo(Report.Kind.LOGGED_IN));
-    }
-
-    /** One that has caught up holds the ID of its last report, which may be from before its own login. */
-    @Test
-    void aHigherStreamIdShowsNoTakeOver() {
-        oms.machine.startGeneration(2);
-        oms.leapReportsTo(Generations.start(2));
-
-        assertThat(resume(BOB + 2, 1, 2).session).isEqualTo(1);
-        assertThat(resume(ANN + 2, 1, 4).outcome).isEqualTo(Outcome.FENCED);
-    }
-
-    private Report resume(long token, long streamId) {
-        return resume(token, 0, streamId);
-    }
-
-    private Report resume(long token, long lastReport, long streamId) {
-        oms.submit(batch -> Submission.login(batch, 1, token, 1, GATEWAY, 0, lastReport, 0, streamId, 0));
+        oms.submit(batch ->
+                Submission.login(batch, 1, ANN + 1, 1, GATEWAY, TAKE_OVER, Submission.NOT_RESUMING, nextReportId, 0));
         return oms.reports().get(0);
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.client.StreamConsumer;
 import io.kestrel.client.StreamReader;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -19,6 +20,7 @@ import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.Manifest;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
@@ -106,11 +108,17 @@ class BackupTest {
             local.ok(BACKUP + backup);
             local.run(BACKUP + backup).failedWith(2, "is not empty");
             CompletableFuture<Long> lostAfter = new CompletableFuture<>();
+            CompletableFuture<CloseCause> ended = new CompletableFuture<>();
             List<Address> gateways = cluster.config().gatewayAddresses();
             TraderListener listener = new TraderListener() {
                 @Override
                 public void onReportsLost(long afterReport) {
                     lostAfter.complete(afterReport);
+                }
+
+                @Override
+                public void onEnded(CloseCause cause, String detail) {
+                    ended.complete(cause);
                 }
             };
             try (Trader trader = Trader.connect(gateways, cluster.tradeKey(1), listener)) {
@@ -124,7 +132,13 @@ class BackupTest {
                 assertThat(local.ok("restore --plan " + plan + " --from " + backup))
                         .contains("oms-1-a is already in generation 2");
                 local.ok("up");
-                assertThat(lostAfter).succeedsWithin(TestCluster.PATIENCE);
+                assertThat(ended).succeedsWithin(TestCluster.PATIENCE).isEqualTo(CloseCause.SUPERSEDED);
+                TraderOptions resuming = TraderOptions.DEFAULT.withResumeAfter(trader.cursor());
+                try (Trader anew = Trader.connect(
+                        gateways, cluster.tradeKey(1), cluster.secrets().clientTls(), resuming, listener)) {
+                    assertThat(lostAfter).succeedsWithin(TestCluster.PATIENCE);
+                    assertThat(anew.balances().join()).isNotEmpty();
+                }
             }
             assertThat(local.ok("balances")).isEqualTo(balances);
             assertThat(local.ok("orders --account 1")).isEqualTo(orders);

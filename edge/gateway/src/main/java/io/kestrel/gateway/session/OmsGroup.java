@@ -12,7 +12,6 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -27,7 +26,6 @@ final class OmsGroup {
     final Submitter submitter;
     final ReportFeed feed;
     final CatchUp catchUp;
-    final Logins logins = new Logins();
     final Listings listings = new Listings(this);
     final Queries queries = new Queries(this);
 
@@ -36,7 +34,6 @@ final class OmsGroup {
     private final ReportSource source;
     private final Lease lease;
     private long saves;
-    private final Platform platform;
     private long ledNs;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
@@ -52,32 +49,19 @@ final class OmsGroup {
                 config.gatewayAddresses().size() / config.groups("oms"));
         this.feed = new ReportFeed(platform, this, source);
         this.catchUp = new CatchUp(platform, feed, source);
-        this.platform = platform;
         this.ledNs = platform.nanoTime();
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
     }
 
     void logIn(int account, long token, int keySerial, int options, long lastReport, long streamId, long openedNs) {
         lease.onLogIn();
-        logins.submit(
-                account,
-                token,
-                () -> Submission.login(
-                        submitter.control(),
-                        account,
-                        token,
-                        keySerial,
-                        lease.id,
-                        options,
-                        lastReport,
-                        feed.lastId() + 1,
-                        streamId,
-                        TimeUnit.NANOSECONDS.toMillis(platform.nanoTime() - openedNs)));
+        long unseenId = feed.lastIdBefore(openedNs) + 1;
+        Submission.login(
+                submitter.control(), account, token, keySerial, lease.id, options, lastReport, unseenId, streamId);
     }
 
     void logOut(int account, long token) {
         Submission.disconnect(submitter.control(), account, token);
-        logins.forget(account, token);
         lease.onLogOut(account, token);
     }
 

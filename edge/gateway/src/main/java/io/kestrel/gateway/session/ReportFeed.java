@@ -10,9 +10,12 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the reports of the accounts that this loop serves in one group, and hands each to its session. */
+/**
+ * Follows the reports of the accounts that this loop serves in one group, and hands each to its session. With no sessions it
+ * still follows the stream's end, because a take-over depends on what was known before its connection opened.
+ */
 final class ReportFeed implements Reading.Sink {
-    private static final long LINGER_NS = 10_000_000_000L;
+    private static final long RETRY_NS = 1_000_000_000;
     private static final int MAX_SESSIONS_PER_ACCOUNT = 16;
 
     private enum State {
@@ -24,22 +27,28 @@ final class ReportFeed implements Reading.Sink {
     private final Platform platform;
     private final OmsGroup group;
     private final Reading reading;
+    private final FeedHistory history = new FeedHistory();
     /** The newest of each account's sessions, which leads to the older. Only one of them is ever logged on. */
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
 
     private State state = State.IDLE;
     private long lastId;
-    private long usedNs;
+    private long retryNs;
 
     ReportFeed(Platform platform, OmsGroup group, ReportSource source) {
         this.platform = platform;
         this.group = group;
         this.reading = source.newReading(this);
+        this.retryNs = platform.nanoTime();
     }
 
     /** Every report through this ID has been handed over. */
     long lastId() {
         return lastId;
+    }
+
+    long lastIdBefore(long thenNs) {
+        return history.lastIdBefore(thenNs);
     }
 
     /** Has the session log in once its answer is sure to be seen here. Returns false if its account has too many. */
@@ -52,11 +61,15 @@ final class ReportFeed implements Reading.Sink {
         sessions.put(session.account(), session);
         reading.add(session.account());
         reading.whenPicked(session::logIn);
+        findTailIfIdle();
+        return true;
+    }
+
+    private void findTailIfIdle() {
         if (state == State.IDLE) {
             state = State.FINDING_TAIL;
             group.call(new OmsCall.GetVenue(), this::follow);
         }
-        return true;
     }
 
     /**
@@ -87,22 +100,20 @@ final class ReportFeed implements Reading.Sink {
         all().forEach(session -> session.close(CloseCause.UNAVAILABLE, cause));
     }
 
-    /** The next session finds the stream's end afresh: a member that is forced may hold less than has been read here. */
+    /** It then finds the stream's end afresh: a member that is forced may hold less than has been read here. */
     void abandon(String cause) {
         if (state == State.FOLLOWING) {
             state = State.IDLE;
-            reading.stop();
         }
+        reading.stop();
         closeAll(cause);
     }
 
     void poll(long nowNs) {
-
-        if (!sessions.isEmpty()) {
-            usedNs = nowNs;
-        } else if (state == State.FOLLOWING && nowNs - usedNs > LINGER_NS) {
-            state = State.IDLE;
-            reading.stop();
+        if (state == State.FOLLOWING) {
+            history.note(nowNs, lastId);
+        } else if (nowNs - retryNs >= 0) {
+            findTailIfIdle();
         }
     }
 
@@ -110,9 +121,6 @@ final class ReportFeed implements Reading.Sink {
     public void onReports(ReportReader reports) {
         while (reports.next()) {
             lastId = reports.id() - 1;
-            if (group.logins.absorbs(reports)) {
-                continue;
-            }
             for (Session session = sessions.get(reports.account()); session != null; session = session.older) {
                 session.onReport(reports);
             }
@@ -122,7 +130,10 @@ final class ReportFeed implements Reading.Sink {
 
     @Override
     public void onFailure(KestrelException cause) {
-        platform.log("closing a group's sessions: " + cause.getMessage());
+        if (!sessions.isEmpty()) {
+            platform.log("closing a group's sessions: " + cause.getMessage());
+        }
+        retryNs = platform.nanoTime() + RETRY_NS;
         state = State.IDLE;
         closeAll(String.valueOf(cause.getMessage()));
     }
@@ -131,7 +142,6 @@ final class ReportFeed implements Reading.Sink {
         if (reply instanceof OmsReply.Venue venue) {
             state = State.FOLLOWING;
             lastId = venue.lastReportId();
-            usedNs = platform.nanoTime();
             reading.start(lastId);
         } else {
             onFailure(new KestrelException("cannot find the end of the reports stream: " + reply));

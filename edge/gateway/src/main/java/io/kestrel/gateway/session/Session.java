@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private static final long LOGON_NS = 10_000_000_000L;
     private static final long FINISH_NS = 10_000_000_000L;
+    /**
+     * A take-over is answered once healthy gateways have all heard of it, so that a client which is started on that answer
+     * is not refused by one that has not. Only that convenience rests on this time.
+     */
+    private static final long SPREAD_NS = 50_000_000;
+
     private static final int MAX_EARLY_MESSAGES = 1_000;
     private static final int MAX_RESENDS = 1 << 17;
     /** Room for what cannot be sent later instead, such as replies, on top of the limit for reports. */
@@ -446,8 +452,20 @@ public final class Session {
             boolean missedSome = logon.resume() && held.lastReport() < report.lastReport;
             long fromId = missedSome ? Math.min(held.streamId(), streamId) : streamId;
             ReportCursor asked = new ReportCursor(missedSome ? held.lastReport() : report.lastReport, fromId);
-            port.onLoggedOn(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, fromId), asked);
+            answerLogon(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, fromId), asked);
         }
+    }
+
+    private void answerLogon(TraderMessage.LoggedOn answer, ReportCursor asked) {
+        if (!logon.takeOver()) {
+            port.onLoggedOn(answer, asked);
+            return;
+        }
+        sessions.timers().at(sessions.platform.nanoTime() + SPREAD_NS, () -> {
+            if (!closed) {
+                port.onLoggedOn(answer, asked);
+            }
+        });
     }
 
     private void end(Outcome outcome) {
@@ -455,7 +473,9 @@ public final class Session {
             case FENCED ->
                 close(
                         CloseCause.SUPERSEDED,
-                        "a later logon has taken over account " + account + ", or reused its token");
+                        "a later logon has taken over account " + account
+                                + " or reused its token, or the venue has been"
+                                + " recovered and cannot tell. Only a logon that takes over gets in");
             case TOO_OLD -> {
                 // A copy of the login may be refused after another has been accepted.
                 if (delivery == null) {

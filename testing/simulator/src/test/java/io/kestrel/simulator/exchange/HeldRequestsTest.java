@@ -151,8 +151,7 @@ class HeldRequestsTest {
                             List.of(floor.gatewayHost),
                             floor.exchange.group("oms-1").hosts());
         }
-        dead.send(new TraderMessage.Logon(
-                TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000));
+        dead.send(takeOver(9));
         floor.world.runFor(100 * World.MILLIS);
         Seat successor = floor.logOn(FIRST_ACCOUNT, TradingFloor.OTHER);
         floor.world.runFor(afterSuccessorMs * World.MILLIS);
@@ -170,6 +169,36 @@ class HeldRequestsTest {
         assertThat(successor.disconnects).isEmpty();
     }
 
+    /** Its gateway has seen the successor's login by the time that it passes this one on. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void aTakeOverThatIsLateAtItsGatewayAndAgainAtTheLogOustsNobody(long beforeSuccessorMs) {
+        floor.logOn(FIRST_ACCOUNT + 2, WATCHED);
+        TradingFloor.Raw dead = floor.connect(Keys.of(Scope.TRADE, "" + FIRST_ACCOUNT));
+        ((SimLink) dead.link()).stall(700 * World.MILLIS);
+        dead.send(takeOver(9));
+        floor.world.runFor(beforeSuccessorMs * World.MILLIS);
+        Seat successor = floor.logOn(FIRST_ACCOUNT, TradingFloor.OTHER);
+        hold(2);
+        floor.await("the late logon is answered", () -> !dead.messages.isEmpty());
+
+        assertThat(dead.messages).singleElement().extracting("cause").isEqualTo(CloseCause.UNAVAILABLE);
+        assertThat(successor.end).isNull();
+    }
+
+    @Test
+    void aTakeOverThatFollowsTheAnswerToAnotherNeedsOneConnectionEvenAtAnIdleGateway() {
+        floor.world.runFor(15 * World.SECONDS);
+        for (int client = 1; client <= 20; client++) {
+            TradingFloor.Raw next = floor.connect(
+                    Keys.of(Scope.TRADE, "" + FIRST_ACCOUNT), client % 2 == 0 ? WATCHED : TradingFloor.OTHER);
+            next.send(takeOver(client));
+            floor.await("the logon is answered", () -> !next.messages.isEmpty());
+
+            assertThat(next.messages).first().isInstanceOf(TraderMessage.LoggedOn.class);
+        }
+    }
+
     @Test
     void ofTwoHeldTakeOversOneWins() {
         hold(1);
@@ -183,6 +212,11 @@ class HeldRequestsTest {
         assertThat(List.of(one, other))
                 .filteredOn(seat -> seat.end == CloseCause.SUPERSEDED)
                 .hasSize(1);
+    }
+
+    private static TraderMessage takeOver(long client) {
+        return new TraderMessage.Logon(
+                TraderMessage.VERSION, TraderMessage.Logon.token(client, 1), true, false, 0, 0, false, 5_000);
     }
 
     /** Too little to be paused for, since a simulated link that is paused does not show its close. */
