@@ -21,3 +21,4 @@ A leader that still runs 0.4.0 can fire it during the upgrade. A name that has a
 
 **Tests.** In `ConsumerNamesTest`, `aReusedNameOutlastsALostTail...` (seed 1) and `whatWasConfirmedStands...` (seed 3) both lost a consumer at 495e132d, before the fix.
 `ConsumerListTest.aRegistrationThatWasStoredAsBothEndedAndLivingLives` has the stored damage, and fails if the retirement is believed.
+On real processes, 0.4.0 was made to store the damage and was stopped, once for each case. Rebooted into 0.4.0 it lost the consumer, and into this code it kept the name and its commit.
