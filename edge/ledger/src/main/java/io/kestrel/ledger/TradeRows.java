@@ -93,6 +93,7 @@ final class TradeRows implements Rows {
         return Stream.of(columns).map(condition::formatted).collect(Collectors.joining(" AND "));
     }
 
+    @EveryField(of = Trade.class)
     private void put(long[][] columns, int row, long id) {
         columns[0][row] = id;
         columns[1][row] = trade.matchingGroup;

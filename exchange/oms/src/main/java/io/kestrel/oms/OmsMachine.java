@@ -5,6 +5,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -241,27 +242,37 @@ public final class OmsMachine implements Machine {
             if (admin.change() instanceof OmsChange.SetRules set && set.version() >= state.venue.rulesVersion()) {
                 startRules(set.version(), timeMs);
             }
-        } else if (call instanceof OmsCall.CloseDays close && state.venue.hasRules3()) {
-            reply = closings.close(close, timeMs);
+        } else if (call instanceof OmsCall.CloseDays close) {
+            if (state.venue.hasRules3()) {
+                reply = closings.close(close, timeMs);
+            }
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.save(), store.notes());
             reply = error.isEmpty() ? state.notebooks.room() : new OmsReply.Failed(error);
-        } else if (call instanceof OmsCall.SetMemory memory && state.venue.hasRules2()) {
-            state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());
+        } else if (call instanceof OmsCall.SetMemory memory) {
+            if (state.venue.hasRules2()) {
+                state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());
+            }
             if (state.venue.hasRules3()) {
                 state.peers.setCount(memory.omsGroups());
             }
             if (state.venue.hasRules4()) {
                 state.busGroups.set(0, memory.busGroups());
             }
-        } else if (call instanceof OmsCall.Tick tick && state.venue.hasRules4()) {
-            sessions.onTick(tick);
-        } else if (call instanceof OmsCall.KeepConsumers keep && state.venue.hasRules4()) {
-            reply = state.busConsumers.keep(keep, state.venue.hasRules5());
+        } else if (call instanceof OmsCall.Tick tick) {
+            if (state.venue.hasRules4()) {
+                sessions.onTick(tick);
+            }
+        } else if (call instanceof OmsCall.KeepConsumers keep) {
+            if (state.venue.hasRules4()) {
+                reply = state.busConsumers.keep(keep, state.venue.hasRules5());
+            }
         } else if (call instanceof OmsCall.RestrictBooks restrict) {
             matching.states.askIfRestricted(restrict.instrument());
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
+        } else if (!(call instanceof OmsCall.Query)) {
+            throw new NoOtherCase(call);
         }
         return OmsReply.CODEC.encode(reply);
     }
