@@ -38,7 +38,8 @@ logs and in `status`. An old program that talks straight to Kafka passes no Kest
 
 - `OldReleaseRefusedTest` runs the real 0.3.0. With the check in `Port` switched off it was seen to fail, at the old `halt`. It has
   no case for `members` or for an old ledger. Its first version expected a new gateway to object at its start. A gateway asks for
-  the venue only at its first logon, so the test now logs on.
+  the venue only at its first logon, so the test now logs on. It also once failed because the old member started within the 6 s
+  for which a leader still counts the stopped one of that name, so it now waits until that one is missed.
 - `HandshakeTest.versionOneIsRefusedWithTheUpgradeStep` takes the place of the tests that version 1 was served.
 - `UpgradeFrom020Test`, `UpgradeFrom030Test` and their two on Kafka stop the old cluster in the middle of a load, and start it on
   this release. They keep the rolling tests' load and checks: every answer, result, trade and balance against the reference matcher,

@@ -61,6 +61,13 @@ class OldReleaseRefusedTest {
 
             local.ok("handover matching-1 --to matching-1-a");
             local.ok("stop matching-1-c");
+            // A stopped member is taken for live until three election timeouts have passed.
+            local.awaitStatus(
+                    "the leader to miss it",
+                    now -> now.leader("matching-1").stream()
+                            .anyMatch(leader -> !requireNonNull(leader.replica())
+                                    .keepingUp()
+                                    .contains("matching-1-c")));
             Path data = local.process("matching-1-c").node().dataDir();
             Files.move(data, dir.resolve("newer-data"));
             Files.createDirectory(data);
