@@ -25,3 +25,8 @@ follower has far more untrimmed output to fetch than state. A larger `snapshot_e
 **Cost.** Beside such a follower, the leader's own restart has more to replay.
 
 **Tests.** `LongFetchTest`, of which `itEndsAlsoIfTheLeaderHasNoMemoryToSpare` is expected to fail.
+
+**A test that raced.** `aLeaderThatIsShortOfDiskKeepsNoMoreLogForIt` stuck the follower's disk only after 1,620 ms of trading, and assumed that the fetch had not ended by then.
+Each job on the slow disk takes a random 0 to 150 ms. Once other changes had shifted the seed's draws, the fetch ended 185 ms before that, and the leader rightly took a snapshot.
+A model that traced it suspected a lost sync, since 16 fetches took 1,886 ms on average in 0.4.0 and 1,733 ms afterwards. That was chance: at a fixed 75 ms a job they take 1,810 and 1,803 ms.
+The disk now sticks as the fetch begins, and the test checks that the fetch never ends. It was seen to fail if the leader ignores its disk, and if it keeps no more log at all.

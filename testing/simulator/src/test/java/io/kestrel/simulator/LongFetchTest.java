@@ -93,11 +93,11 @@ class LongFetchTest {
     @Test
     void aLeaderThatIsShortOfDiskKeepsNoMoreLogForIt() {
         awaitFetch();
+        empty.host().disk().setStuck(true);
         scenario.trade(2_000);
         long snapshotIndex = scenario.statusOf(leader).snapshotIndex();
         scenario.trade(2_000);
         assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
-        empty.host().disk().setStuck(true);
 
         // It has nobody to hand over to.
         scenario.peersOf(leader).get(1).host().disk().setNearlyFull(true);
@@ -106,6 +106,7 @@ class LongFetchTest {
         leader.host().disk().setNearlyFull(true);
         scenario.waitSeconds(3);
 
+        assertThat(scenario.statusOf(empty).appliedIndex()).isZero();
         assertThat(leader.hasRole("leader")).isTrue();
         assertThat(scenario.statusOf(leader).snapshotIndex()).isGreaterThan(snapshotIndex);
     }
