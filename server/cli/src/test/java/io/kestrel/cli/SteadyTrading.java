@@ -16,6 +16,7 @@ final class SteadyTrading implements AutoCloseable {
     private final TestCluster local;
     private final Cluster cluster;
     private final AtomicBoolean stopping = new AtomicBoolean();
+    private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
     private final CompletableFuture<Long> trades;
 
     SteadyTrading(TestCluster local) throws IOException {
@@ -24,6 +25,7 @@ final class SteadyTrading implements AutoCloseable {
         local.ok("deposit --account 1 --asset 0 --id cash --amount " + FUNDS);
         local.ok("deposit --account 2 --asset 1 --id stock --amount " + FUNDS);
         trades = CompletableFuture.supplyAsync(this::trade, task -> new Thread(task, "steady-trading").start());
+        CompletableFuture.anyOf(begun, trades).join();
     }
 
     /** Stops, and checks that each trade was published, settled and posted exactly once. */
@@ -59,6 +61,7 @@ final class SteadyTrading implements AutoCloseable {
             for (; !stopping.get(); count++) {
                 assertThat(seller.sell(1, 7, 1)).isEqualTo(Outcome.ACCEPTED);
                 assertThat(buyer.buy(1, 7, 1)).isEqualTo(Outcome.ACCEPTED);
+ begun.complete(true);
             }
         }
         return count;
