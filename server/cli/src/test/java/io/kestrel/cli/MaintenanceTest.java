@@ -91,7 +91,7 @@ class MaintenanceTest {
                             .replace(third, "127.0.0.1:" + (local.port() + 70)));
             local.run("members matching-1 --key-file " + local.keyFile("read watcher"))
                     .failedWith(1, "admin key");
-            local.ok("members matching-1");
+            local.ok("members matching-1 --key-file " + local.keyFile("admin alice"));
             assertThat(members(local, "matching-1"))
                     .extracting(Member::name)
                     .containsExactly("matching-1-a", "matching-1-b", "matching-1-d");

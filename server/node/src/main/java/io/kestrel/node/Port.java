@@ -8,6 +8,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Inbox;
 import io.kestrel.stream.Host;
@@ -19,8 +20,7 @@ import org.agrona.DirectBuffer;
 /** Keeps a session for each caller, checks its key, and passes its messages on in that key's own time. */
 final class Port implements Link.Listener {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
-    private static final String UNKNOWN = "this node hears no leader, so it cannot tell whether the key has been"
-            + " revoked. Only status, restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
+    private static final String UNKNOWN = NodeStatus.CANNOT_TELL + ". Only status, restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
 
     interface Listener {
         void onMessage(Session session, NodeMessage message);

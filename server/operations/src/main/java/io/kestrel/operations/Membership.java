@@ -230,9 +230,14 @@ public final class Membership {
             NodeProcess.stop(List.of(process));
             process.start();
         }
-        if (!Await.until(CHANGE, () -> cluster.status().node(name).replica() != null)) {
+        if (!Await.until(CHANGE, () -> answers(cluster.status().node(name)))) {
             throw new KestrelException(cluster.status().node(name).summary() + "; start it before it joins");
         }
+    }
+
+    /** A node that has yet to join hears no leader, and so gives its status to no key from a file. */
+    private static boolean answers(NodeState node) {
+        return node.replica() != null || node.note().contains(NodeStatus.CANNOT_TELL);
     }
 
     /** A move stops the member's process, if that still runs on this machine at its old address. */
