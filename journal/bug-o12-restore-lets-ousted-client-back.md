@@ -13,5 +13,6 @@ whichever of them was last.
 The guesses remain only so that old logs replay, and for a restored backup of rules 4 until it has started rules 5.
 
 **Cost.** Each Java `Trader` ends as `superseded` after such a recovery, and its program must connect anew. So must a binary or WebSocket client that reconnects without taking over. FIX always takes over.
+That also ended `load` at a forced admission, which `RepairTest` showed. A program that alone uses its accounts, as `load` does, now says so with `withRetaking`.
 
 **Tests.** `RecoveredSessionsTest`, whose eight cases under rules 5 were seen to fail before. They replace three tests that were expected to fail, and that asked for a right guess.

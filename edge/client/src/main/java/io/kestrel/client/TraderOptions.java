@@ -12,14 +12,17 @@ import java.util.Optional;
  * @param cancelOnDisconnect whether the account's orders are cancelled when a connection ends
  * @param heartbeatMs a gateway that is silent for three of these is left for another
  * @param maxUnanswered how many requests may be without an answer
+ * @param retakes whether a reconnect that is refused as superseded, as after a restore, takes the account over again. Only for an
+ *     account that no other program uses
  */
 public record TraderOptions(
         Optional<ReportCursor> resumeAfter,
         long firstRequest,
         boolean cancelOnDisconnect,
         int heartbeatMs,
-        int maxUnanswered) {
-    public static final TraderOptions DEFAULT = new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16);
+        int maxUnanswered,
+        boolean retakes) {
+    public static final TraderOptions DEFAULT = new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16, false);
 
     public TraderOptions {
         if (heartbeatMs < TraderMessage.Logon.MIN_HEARTBEAT_MS || heartbeatMs > TraderMessage.Logon.MAX_HEARTBEAT_MS) {
@@ -32,22 +35,27 @@ public record TraderOptions(
     }
 
     public TraderOptions withResumeAfter(ReportCursor cursor) {
-        return new TraderOptions(Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered);
+        return new TraderOptions(
+                Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes);
     }
 
     public TraderOptions withFirstRequest(long number) {
-        return new TraderOptions(resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered);
+        return new TraderOptions(resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes);
     }
 
     public TraderOptions withCancelOnDisconnect() {
-        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered);
+        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered, retakes);
+    }
+
+    public TraderOptions withRetaking() {
+        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, true);
     }
 
     public TraderOptions withHeartbeatMs(int intervalMs) {
-        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered);
+        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered, retakes);
     }
 
     public TraderOptions withMaxUnanswered(int requests) {
-        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests);
+        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests, retakes);
     }
 }

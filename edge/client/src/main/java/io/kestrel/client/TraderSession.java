@@ -61,6 +61,7 @@ public final class TraderSession {
     private int failures;
     private int slowHandshakes;
     private boolean started;
+    private boolean takesOver = true;
     private boolean loggedOn;
     private boolean ended;
     private boolean flushDue;
@@ -186,7 +187,7 @@ public final class TraderSession {
         opened.send(new TraderMessage.Logon(
                 TraderMessage.VERSION,
                 TraderMessage.Logon.token(client, attempts),
-                !started,
+                takesOver,
                 started || options.resumeAfter().isPresent(),
                 lastReport,
                 streamId,
@@ -236,6 +237,9 @@ public final class TraderSession {
             throw new MalformedException("a gateway sent " + message.getClass().getSimpleName());
         } else if (closed.cause().isRetryable()) {
             from.lose(closed.cause().label() + ": " + closed.detail());
+        } else if (closed.cause() == CloseCause.SUPERSEDED && options.retakes() && !loggedOn && !takesOver) {
+            takesOver = true;
+            from.lose(closed.cause().label() + ": " + closed.detail());
         } else {
             end(closed.cause(), closed.detail());
         }
@@ -283,6 +287,7 @@ public final class TraderSession {
             return;
         }
         loggedOn = true;
+        takesOver = false;
         failures = 0;
         slowHandshakes = 0;
         streamId = logon.streamId();

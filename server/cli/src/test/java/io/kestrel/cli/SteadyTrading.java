@@ -61,7 +61,7 @@ final class SteadyTrading implements AutoCloseable {
             for (; !stopping.get(); count++) {
                 assertThat(seller.sell(1, 7, 1)).isEqualTo(Outcome.ACCEPTED);
                 assertThat(buyer.buy(1, 7, 1)).isEqualTo(Outcome.ACCEPTED);
- begun.complete(true);
+                begun.complete(true);
             }
         }
         return count;

@@ -118,7 +118,10 @@ final class Lane implements DutyCycle {
                 (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
         traders = new TraderLoop(loop);
         int heartbeatMs = Math.max(TraderOptions.DEFAULT.heartbeatMs(), target.accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
-        options = TraderOptions.DEFAULT.withMaxUnanswered(1 << 24).withHeartbeatMs(heartbeatMs);
+        options = TraderOptions.DEFAULT
+                .withMaxUnanswered(1 << 24)
+                .withHeartbeatMs(heartbeatMs)
+                .withRetaking();
         this.target = target;
         keys = IntStream.of(new TapeIndex(tape).accounts())
                 .mapToObj(target.keys())
