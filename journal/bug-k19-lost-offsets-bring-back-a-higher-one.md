@@ -42,7 +42,6 @@ Now [the sender's log owns the names](kafka-consumers.md), and no group is used 
 The markers and `recall` are gone, and with them the two leads that were not staged (N3). A commit names its registration, which closes N1 on Kafka:
 `KafkaCursorTest.noCommitOfANamesFormerHolder...` was seen to fail with every number left at 0. The two old tests failed on the old code once their marks were taken off.
 
-**No fix: a reset that is made with Kafka's own tools.** It writes one record, to `__consumer_offsets`. If a power cut takes that record before anyone has read it, every disk holds the same bytes as in a run
-without the reset, where the higher offset is right. No program can treat the two differently. If a leader had seen it, the offset that returns is the one that the consumer commits after reading those messages again.
-Only a marker told those apart, and only for a consumer that stayed stopped. What is lost is the wish to read again: the consumer had itself committed every message that it skips.
-`KafkaLostOffsetsTest.aResetStands...` expects that case to fail.
+**A reset with Kafka's own tools** writes one record, to `__consumer_offsets`. If a power cut takes it, every disk holds the same bytes as in a run without the reset, so the only cure is not to lose it.
+`register-consumer` therefore has that topic synced, or refuses, and a leader raises an alarm if a stock consumer has an offset there while it is not.
+`KafkaLostOffsetsTest.aResetWithKafkasOwnTools...` cuts the log where the broker says that it has synced it. The consumer resumes after ID 20 with the setting, and after 80 without. No real power was cut.

@@ -20,10 +20,11 @@ in whichever process wants the change, so names can be changed while publishing 
 | Count a name's registrations: `risk.2` | If the log and Kafka both go back, the count repeats. The number is the version, which is at least the clock |
 | A stamp that the leader writes every few seconds | Opening would take that long, and idle streams would write for ever |
 | Keep importing from the old table until all groups are upgraded | An old command that registers a retired name would succeed and hold nothing. The first group closes the table, and proves it by a refused write |
-| Accept stock consumers only if `__consumer_offsets` is synced | It would refuse nearly every Kafka, and cannot stop a stock consumer from reading. Setting it ourselves would slow that Kafka's other users |
+| Leave `__consumer_offsets` unsynced, and tell operators to use `reset-consumer` | Built first (2d422125). It left a reset by Kafka's own tools less safe than the loss markers had |
+| Refuse every Kafka that does not sync it | That is nearly every Kafka. `register-consumer` sets it and says so, and refuses only if it may not |
 
-**Cost.** A bus without a key can no longer register, and opens only while a leader publishes. The loss markers also mended a reset by Kafka's own tools if a leader had seen it,
-and the consumer stayed stopped. That is gone with them: `reset-consumer` is the reset that survives a power cut. An order's path is unchanged.
+**Cost.** A bus without a key can no longer register, and opens only while a leader publishes. Once a stock consumer is registered, every commit of offsets on that Kafka waits for the disk;
+that was not measured. An order's path is unchanged.
 
 **What is left,** by reading. If the log and Kafka both go back, the later changes are nowhere, and a name that was first used in them gets its plain group again.
 A Kafka that is put back from before the upgrade shows its old table, and a consumer that opens before the leader's next round believes it.

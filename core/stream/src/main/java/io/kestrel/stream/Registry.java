@@ -27,13 +27,27 @@ public record Registry(
      * It was registered after {@code startId}, and was last logged to have committed through {@code id}.
      *
      * @param number tells it from every other registration of this name. The first has 0
+     * @param javaClientOnly whether a stock consumer's commits count for nothing
      */
     public record Name(
             String consumer,
             long startId,
             long id,
             long version,
-            @Since(5) long number) {}
+            @Since(5) long number,
+            @Since(5) boolean javaClientOnly) {
+        public Name(String consumer, long startId, long id, long version, long number) {
+            this(consumer, startId, id, version, number, false);
+        }
+
+        public Name at(long committedId) {
+            return new Name(consumer, startId, committedId, version, number, javaClientOnly);
+        }
+
+        public Name withJavaClientOnly(boolean only) {
+            return new Name(consumer, startId, id, version, number, only);
+        }
+    }
 
     public static Registry unseen(String stream) {
         return unowned(stream, 0, List.of());

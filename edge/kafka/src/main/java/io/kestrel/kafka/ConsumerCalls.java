@@ -51,6 +51,13 @@ final class ConsumerCalls {
         return describe(names, timeout);
     }
 
+    void setJavaClientOnly(String stream, String consumer, boolean only, Duration timeout) {
+        Registry cached = calls.retry(timeout, () -> cached(stream));
+        if (cached.find(consumer).filter(name -> name.javaClientOnly() == only).isEmpty()) {
+            change(stream, timeout, registrar -> registrar.setJavaClientOnly(consumer, only));
+        }
+    }
+
     BusCall.Cursors retire(String stream, String consumer, Duration timeout) {
         Registry seen = change(stream, timeout, registrar -> {
             Registry current = registrar.current();

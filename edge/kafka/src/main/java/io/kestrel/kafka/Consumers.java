@@ -26,6 +26,7 @@ final class Consumers {
     private final GroupOffsets groups;
     private final Probe probe;
     private final Table positions;
+    private volatile boolean followsStockConsumer;
 
     Consumers(Brokers brokers, Probe probe, Table positions) {
         this.brokers = brokers;
@@ -60,6 +61,8 @@ final class Consumers {
     List<Registry.Name> follow(Registry registry, boolean sweep) {
         TopicPartition partition = partitionOf(registry.stream());
         List<Place> places = places(registry, partition);
+        followsStockConsumer = places.stream()
+                .anyMatch(place -> place.committed.filter(Consumers::isStock).isPresent());
         for (Place place : places) {
             long id = place.name.id();
             if (id < place.keptId.orElse(0) || (sweep && !place.keptId.equals(OptionalLong.of(id)))) {
@@ -70,6 +73,11 @@ final class Consumers {
             }
         }
         return places.stream().map(Place::name).toList();
+    }
+
+    /** As of the last {@link #follow}. For any thread. */
+    boolean followsStockConsumer() {
+        return followsStockConsumer;
     }
 
     /** A cursor is before the trim point if Kafka has lost what came between. Its reader then gets an error. */
@@ -144,15 +152,13 @@ final class Consumers {
         List<Place> places = new ArrayList<>();
         for (Registry.Name name : registry.names()) {
             OptionalLong keptId = Table.idIn(rows.get(keyOf(name)));
-            Optional<OffsetAndMetadata> committed = Optional.ofNullable(offsets.get(keyOf(name)));
+            Optional<OffsetAndMetadata> committed = Optional.ofNullable(offsets.get(keyOf(name)))
+                    .filter(offset -> !(name.javaClientOnly() && isStock(offset)));
             long knownId = keptId.orElse(name.id());
             long id = Math.max(
                     name.startId(),
                     committed.map(offset -> idOf(partition, offset, knownId)).orElse(knownId));
-            places.add(new Place(
-                    new Registry.Name(name.consumer(), name.startId(), id, name.version(), name.number()),
-                    keptId,
-                    committed));
+            places.add(new Place(name.at(id), keptId, committed));
         }
         return places;
     }
@@ -194,5 +200,9 @@ final class Consumers {
 
     private static String keyOf(Registry.Name name) {
         return keyOf(name.consumer(), name.number());
+    }
+
+    private static boolean isStock(OffsetAndMetadata committed) {
+        return GroupOffsets.ownIdIn(committed).isEmpty();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -13,6 +14,8 @@ final class Inspection {
     private final String stream;
     private final Semaphore requests = new Semaphore(0);
     private volatile List<String> notes = List.of();
+
+    private volatile Optional<String> unsyncedOffsets = Optional.empty();
 
     Inspection(Brokers brokers, String stream) {
         this.brokers = brokers;
@@ -26,6 +29,11 @@ final class Inspection {
     /** As of the last look. */
     List<String> notes() {
         return notes;
+    }
+
+    /** See {@link OffsetsTopic#objection}. */
+    Optional<String> unsyncedOffsets() {
+        return unsyncedOffsets;
     }
 
     /** Waits for a request. */
@@ -44,5 +52,10 @@ final class Inspection {
             found.add(0, "nothing more of " + stream + " is trimmed until the topic of positions is in order");
         }
         notes = List.copyOf(found);
+        try {
+            unsyncedOffsets = new OffsetsTopic(brokers).objection();
+        } catch (UnknownTopicOrPartitionException e) {
+            // No group has an offset yet.
+        }
     }
 }

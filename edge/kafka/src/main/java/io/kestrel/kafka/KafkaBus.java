@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -66,6 +67,20 @@ public final class KafkaBus implements Bus {
     public String topicOf(String stream, Duration timeout) {
         return calls.retry(
                 timeout, () -> brokers.listing().now().partition(stream).topic());
+    }
+
+    /** Has Kafka sync the offsets of all its groups, as stock consumers need. Returns whether it had to be changed. */
+    public boolean syncOffsets(Duration timeout) {
+        var changed = new AtomicBoolean();
+        return calls.retry(timeout, () -> {
+            new OffsetsTopic(brokers).sync(() -> changed.set(true));
+            return changed.get();
+        });
+    }
+
+    /** Says whether only a {@link io.kestrel.client.StreamConsumer}'s commits count for a name. */
+    public void setJavaClientOnly(String stream, String consumer, boolean only, Duration timeout) {
+        consumers.setJavaClientOnly(stream, consumer, only, timeout);
     }
 
     /** Takes a consumer back, by giving it a new registration. */

@@ -106,7 +106,7 @@ final class KafkaReceiver implements Receiver {
 
     @Override
     public List<String> alarms() {
-        return current == null ? List.of() : keeper.fault().stream().toList();
+        return current == null ? List.of() : keeper.alarms();
     }
 
     private void publishNext() throws InterruptedException {

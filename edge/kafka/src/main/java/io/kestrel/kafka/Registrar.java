@@ -68,6 +68,15 @@ final class Registrar {
         return enter(seen, consumer, firstStartId(seen), spent && !consumer.matches("oms-[0-9]+"));
     }
 
+    Registry setJavaClientOnly(String consumer, boolean only) {
+        Registry seen = current();
+        return advance(
+                seen,
+                seen.names().stream()
+                        .map(name -> name.consumer().equals(consumer) ? name.withJavaClientOnly(only) : name)
+                        .toList());
+    }
+
     /** Replaces a registration with one that starts earlier. */
     Registry reset(String consumer, long afterId) {
         Registry seen = current();
@@ -112,7 +121,13 @@ final class Registrar {
 
     private Registry enter(Registry seen, String consumer, long startId, boolean numbered) {
         long version = nextVersion(seen);
-        var name = new Registry.Name(consumer, startId, startId, version, numbered ? version : 0);
+        var name = new Registry.Name(
+                consumer,
+                startId,
+                startId,
+                version,
+                numbered ? version : 0,
+                seen.find(consumer).filter(Registry.Name::javaClientOnly).isPresent());
         List<Registry.Name> names = Stream.concat(others(seen, consumer), Stream.of(name))
                 .sorted(Comparator.comparing(Registry.Name::consumer))
                 .toList();

@@ -6,6 +6,7 @@ import io.kestrel.stream.Registry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -69,8 +70,11 @@ final class TopicKeeper implements AutoCloseable {
         return trouble;
     }
 
-    Optional<String> fault() {
-        return watch.fault();
+    /** For any thread. */
+    List<String> alarms() {
+        Optional<String> unsynced =
+                inspection.unsyncedOffsets().filter(cause -> tables.consumers.followsStockConsumer());
+        return Stream.concat(watch.fault().stream(), unsynced.stream()).toList();
     }
 
     @Override

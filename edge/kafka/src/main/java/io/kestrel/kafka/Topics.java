@@ -114,6 +114,10 @@ final class Topics {
         return topic;
     }
 
+    void sync(String topic) {
+        set(topic, List.of(SYNCED), (rule, actual) -> true);
+    }
+
     /** No batch is this small. */
     void refuseWrites(String topic) {
         set(topic, List.of(new Rule("max.message.bytes", "1", "it takes writes")), (rule, actual) -> true);

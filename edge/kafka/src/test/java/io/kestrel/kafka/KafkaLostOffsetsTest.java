@@ -1,12 +1,15 @@
 package io.kestrel.kafka;
 
-import static io.kestrel.testkit.KnownBug.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.protocol.BusCall;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +17,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kafka does not sync its groups' offsets, so a power cut brings back older ones, which may be higher. */
 class KafkaLostOffsetsTest extends LoneBrokerScenario {
@@ -60,27 +65,62 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
         }
     }
 
-    /** The restart gives Kafka the very bytes that it had before the second reset, so nothing could tell of that one. */
     @Test
-    void aResetStandsWithNoLeaderUnlessItWasMadeWithKafkasOwnTools() throws IOException {
-        for (String name : List.of("ours", "kafkas")) {
-            register(name);
-            commitOffset(name, offsetAfterId0 + 80);
-        }
-        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("ours", 80));
+    void ourResetStandsWithNoLeaderEvenIfKafkaIsPutBack() throws IOException {
+        register("risk");
+        commitOffset("risk", offsetAfterId0 + 80);
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("risk", 80));
         copy(OFFSETS);
-        bus.reset(STREAM, "ours", 20, TIMEOUT);
-        assertThat(idBeforeFirstRecordOf("ours")).isEqualTo(20);
-        commitOffset("kafkas", offsetAfterId0 + 20);
+        bus.reset(STREAM, "risk", 20, TIMEOUT);
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(20);
 
         restartWithCopiesOf(OFFSETS);
 
-        assertThat(cursorOf("ours")).isEqualTo(20);
-        assertThat(idBeforeFirstRecordOf("ours")).isLessThanOrEqualTo(20);
-        assertThat(firstLookOf(3)).contains(new BusCall.Cursor("ours", 20));
-        assertThat(idBeforeFirstRecordOf("ours")).isEqualTo(20);
-        long undone = cursorOf("kafkas");
-        expectFailure("K19", () -> assertThat(undone).isEqualTo(20));
+        assertThat(cursorOf("risk")).isEqualTo(20);
+        assertThat(idBeforeFirstRecordOf("risk")).isLessThanOrEqualTo(20);
+        assertThat(firstLookOf(3)).contains(new BusCall.Cursor("risk", 20));
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(20);
+    }
+
+    /** The second case shows that the power cut does take what is not synced. */
+    @ParameterizedTest
+    @CsvSource({"true,20", "false,80"})
+    void aResetWithKafkasOwnToolsOutlivesAPowerCutOnceOffsetsAreSynced(boolean synced, long resumedId)
+            throws IOException {
+        kafka.configure(true, SETTINGS + "log.flush.offset.checkpoint.interval.ms=100\nlog.initial.task.delay.ms=0\n");
+        restartWithCopiesOf();
+        if (synced) {
+            assertThat(bus.syncOffsets(TIMEOUT)).isTrue();
+        }
+        register("risk");
+        commitOffset("risk", offsetAfterId0 + 80);
+        long writtenBackBytes = Files.size(kafka.segmentOf(1, OFFSETS));
+        commitOffset("risk", offsetAfterId0 + 20);
+
+        loseUnsyncedOffsetsAfter(writtenBackBytes);
+
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(resumedId);
+        assertThat(cursorOf("risk")).isEqualTo(resumedId);
+    }
+
+    @Test
+    void aStockConsumerIsAnAlarmWhileOffsetsAreNotSyncedAndCountsForNothingUnderAJavaClientsName() {
+        register("own");
+        bus.setJavaClientOnly(STREAM, "own", true, TIMEOUT);
+        commit("own", 30);
+        commitOffset("own", offsetAfterId0 + 80);
+        Leader leader = leader(2);
+        await(() -> log.registry.find("own").orElseThrow().id() > 0, () -> "a sweep");
+        assertThat(cursorOf("own")).isEqualTo(30);
+        assertThat(leader.alarms()).isEmpty();
+
+        register("stock");
+        commitOffset("stock", offsetAfterId0 + 80);
+        await(() -> leader.alarms().toString().contains("does not sync __consumer_offsets"), () -> "the alarm");
+
+        bus.syncOffsets(TIMEOUT);
+        await(() -> leader.alarms().isEmpty(), () -> "the alarm to end");
+        assertThat(bus.syncOffsets(TIMEOUT)).isFalse();
     }
 
     @Test
@@ -129,5 +169,30 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
         assertThat(cursorOf("own")).isEqualTo(80);
         assertThat(cursorOf("stock")).isEqualTo(20);
         assertThat(idBeforeFirstRecordOf("stock")).isEqualTo(20);
+    }
+
+    /** Cuts the log at the broker's recovery point, which is its own record of how far it has synced. */
+    private void loseUnsyncedOffsetsAfter(long keptBytes) throws IOException {
+        Path segment = kafka.segmentOf(1, OFFSETS);
+        Path points = requireNonNull(segment.getParent()).resolveSibling("recovery-point-offset-checkpoint");
+        // The first that appears may have been worked out earlier.
+        for (int written = 0; written < 2; written++) {
+            Files.deleteIfExists(points);
+            await(() -> Files.exists(points), () -> "the recovery points");
+        }
+        kafka.kill(1);
+        long syncedOffset = Files.readAllLines(points).stream()
+                .filter(line -> line.startsWith("__consumer_offsets 0 "))
+                .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+                .findFirst()
+                .orElseThrow();
+        ByteBuffer batches = ByteBuffer.wrap(Files.readAllBytes(segment));
+        int end = Math.toIntExact(keptBytes);
+        while (end < batches.limit() && batches.getLong(end) < syncedOffset) {
+            end += Long.BYTES + Integer.BYTES + batches.getInt(end + Long.BYTES);
+        }
+        Files.write(segment, Arrays.copyOf(batches.array(), end));
+        kafka.start(1);
+        kafka.awaitBrokers();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import static io.kestrel.testkit.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
@@ -92,6 +93,16 @@ class KafkaRightsTest extends LoneBrokerScenario {
 
         assertThat(producers()).hasSize(2).allMatch(state -> state.producerEpoch() < Fence.RETIRED_EPOCH);
         assertTopicIsHistoryThrough(200);
+    }
+
+    @Test
+    void withoutRightsToTheTopicOfOffsetsTheCommandThatSyncsItIsNamed() throws IOException {
+        copy(TRANSACTION_LOG);
+        restartWithoutTheRightToAlter("", TRANSACTION_LOG);
+        await(() -> catchThrowable(() -> register("own")) == null, () -> "the rights");
+
+        assertThatThrownBy(() -> bus.syncOffsets(TIMEOUT))
+                .hasMessageContainingAll("--add-config flush.messages=1", "--java-client");
     }
 
     /** Clients then have the rights that release 0.3.0 asked for. */

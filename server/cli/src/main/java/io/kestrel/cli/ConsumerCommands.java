@@ -78,10 +78,33 @@ final class ConsumerCommands {
             name = "register-consumer",
             description = "Keep a stream's messages until this consumer has committed them.")
     static final class Register extends ConsumerCommand {
+        @Option(
+                names = "--java-client",
+                description =
+                        "With Kafka: count only the commits of Kestrel's Java client, and leave Kafka's settings alone.")
+        boolean javaClientOnly;
+
         @Override
         void run(Cluster cluster) {
             requireOperators();
-            printHold(cluster, send(cluster, new BusCall.Register(stream, name)));
+            printHold(
+                    cluster,
+                    cluster.bus() instanceof KafkaBus kafka
+                            ? registerOn(kafka, cluster)
+                            : send(cluster, new BusCall.Register(stream, name)));
+        }
+
+        private BusCall.Cursors registerOn(KafkaBus kafka, Cluster cluster) {
+            // A mistyped name must change nothing in Kafka.
+            send(cluster, new BusCall.Describe(stream));
+            if (!javaClientOnly && kafka.syncOffsets(TIMEOUT)) {
+                System.err.println(
+                        "Set flush.messages=1 on __consumer_offsets, so that no power cut can undo a stock consumer's reset."
+                                + " Every commit of offsets on this Kafka now waits for the disk, those of its other users too.");
+            }
+            BusCall.Cursors held = send(cluster, new BusCall.Register(stream, name));
+            kafka.setJavaClientOnly(stream, name, javaClientOnly, TIMEOUT);
+            return held;
         }
     }
 
