@@ -2,8 +2,8 @@ package io.kestrel.oms;
 
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Pricing;
 import io.kestrel.protocol.TimeInForce;
-import io.kestrel.state.Pool;
 
 /** Decides on reduces and amends, and keeps what matching needs to tell how much of an amended order has filled. */
 @SuppressWarnings("EnumOrdinal") // As on the wire.
@@ -12,24 +12,24 @@ final class AmendDesk {
     private static final int POST = TimeInForce.POST.ordinal();
 
     private final OmsState state;
-    private final OpenOrders orders;
-    private final Amends amends;
+    private final AccountCursor account;
+    private final OrderCursor order;
     private final Collateral collateral;
     private final IdleRequests idle;
 
-    AmendDesk(OmsState state, IdleRequests idle) {
+    AmendDesk(OmsState state, OrderCursor order, IdleRequests idle) {
         this.state = state;
-        orders = state.orders;
-        amends = state.amends;
+        account = order.account;
+        this.order = order;
         collateral = new Collateral(state);
         this.idle = idle;
     }
 
     Outcome onReduce(Incoming request, int group, long timeMs) {
         Outcome outcome = idle.admit(request, group, timeMs);
-        int order = orders.targetOf(request);
-        if (outcome == Outcome.ACCEPTED && order != Pool.NONE) {
-            amends.setTotalAfterAll(order, Math.max(0, amends.totalAfterAll(orders.view(order)) - request.quantity));
+        order.moveToTargetOf(request);
+        if (outcome == Outcome.ACCEPTED && order.exists()) {
+            order.setTotalAfterAll(Math.max(0, order.totalAfterAll() - request.quantity));
         }
         return outcome;
     }
@@ -39,29 +39,27 @@ final class AmendDesk {
         if (request.tif() != GTC && request.tif() != POST) {
             return Outcome.INVALID_TIF;
         }
-        int order = orders.targetOf(request);
-        if (order != Pool.NONE && state.uncounted.mayBeOnTheirWay(group)) {
+        order.moveToTargetOf(request);
+        if (order.exists() && state.uncounted.mayBeOnTheirWay(group)) {
             return Outcome.RATE_LIMITED;
         }
         if (state.venue.hasRules3()) {
             // The second rules could leave a total too high for good.
-            amends.onReduced(order);
+            order.onReduced();
         }
-        long orderAddress = orders.view(order);
-        boolean mayBeOpen = amends.totalAfterAll(orderAddress) > orders.filled(orderAddress);
-        request.totalBefore = mayBeOpen ? amends.totalAfterAll(orderAddress) : 0;
-        boolean onlyLowers =
-                request.quantity <= request.totalBefore && request.price == amends.priceAfterAll(orderAddress);
+        boolean mayBeOpen = order.totalAfterAll() > order.filled();
+        request.totalBefore = mayBeOpen ? order.totalAfterAll() : 0;
+        boolean onlyLowers = request.quantity <= request.totalBefore && request.price == order.priceAfterAll();
         Outcome outcome = onlyLowers ? Outcome.ACCEPTED : asNewOrder(request, group, timeMs);
         boolean counts = mayBeOpen && !onlyLowers;
         if (outcome == Outcome.ACCEPTED && !counts) {
             outcome = idle.admit(request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED && mayBeOpen) {
-            outcome = addVersion(order, request, onlyLowers);
+            outcome = addVersion(request, onlyLowers);
         }
         if (outcome == Outcome.ACCEPTED && counts) {
-            state.limits.countOrder(request.slot, timeMs);
+            state.limits.countOrder(account, timeMs);
         }
         return outcome;
     }
@@ -70,42 +68,39 @@ final class AmendDesk {
         if (RequestDesk.isCancelOnly(state.venue, request.instrument, group)) {
             return Outcome.CANCEL_ONLY;
         }
-        if (state.accounts.has(request.slot, Accounts.STOPPED)) {
+        if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }
-        return state.limits.isTooFast(request.slot, timeMs) ? Outcome.RATE_LIMITED : Outcome.ACCEPTED;
+        return state.limits.isTooFast(account, timeMs) ? Outcome.RATE_LIMITED : Outcome.ACCEPTED;
     }
 
-    private Outcome addVersion(int order, Incoming request, boolean onlyLowers) {
-        long orderAddress = orders.view(order);
-        if (amends.countFor(orderAddress) >= Amends.MAX_FOR_ORDER) {
+    private Outcome addVersion(Incoming request, boolean onlyLowers) {
+        if (order.amendCount() >= Amends.MAX_FOR_ORDER) {
             return Outcome.RATE_LIMITED;
         }
         // Reports state the fills' cost against the order's price, so its price times its total must fit.
-        boolean overflows = Collateral.times(request.price, request.quantity) < 0;
-        if (overflows && !OpenOrders.buys(orderAddress) && request.price != amends.priceAfterAll(orderAddress)) {
+        boolean overflows = Pricing.times(request.price, request.quantity) < 0;
+        if (overflows && !order.buys() && request.price != order.priceAfterAll()) {
             return Outcome.INVALID_PRICE;
         }
-        long held = state.accounts.extra(request.slot, Accounts.PENDING_AMENDS);
-        if (!state.capacities.admits(Capacity.PENDING_AMENDS, held, amends.count())) {
+        if (!state.capacities.admits(Capacity.PENDING_AMENDS, account.pendingAmends(), state.amends.count())) {
             return Outcome.OVERLOADED;
         }
-        long frozen = collateral.heldBy(orderAddress);
-        int amend = amends.add(order, request);
-        long needed = collateral.heldBy(orderAddress);
-        int holding = OpenOrders.holding(orderAddress);
+        long frozen = collateral.heldBy(order);
+        int amend = order.addAmend(request);
+        long needed = collateral.heldBy(order);
         // A buy's funds prove it only for the lots that are still open. One whose total has filled is only cancelled.
         boolean losesAverage = overflows
-                && OpenOrders.buys(orderAddress)
+                && order.buys()
                 && !onlyLowers
-                && request.quantity > orders.filled(orderAddress)
+                && request.quantity > order.filled()
                 && state.venue.hasRules3();
-        if (needed < 0 || losesAverage || !state.holdings.freeze(holding, needed - frozen)) {
-            amends.remove(request.slot, orderAddress, amend);
-            boolean funded = needed >= 0 && needed - frozen <= state.holdings.available(holding);
+        if (needed < 0 || losesAverage || !order.freeze(needed - frozen)) {
+            order.removeAmend(amend);
+            boolean funded = needed >= 0 && needed - frozen <= order.available();
             return funded ? Outcome.INVALID_PRICE : Outcome.INSUFFICIENT_FUNDS;
         }
-        amends.setTotalAfterAll(order, request.quantity);
+        order.setTotalAfterAll(request.quantity);
         state.holdings.raiseVersion();
         return Outcome.ACCEPTED;
     }

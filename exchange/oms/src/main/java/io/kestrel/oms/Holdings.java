@@ -148,13 +148,39 @@ final class Holdings {
         long address = pool.edit(holding);
         long available = getLong(address, AVAILABLE) + availableBy;
         long frozen = getLong(address, FROZEN) + frozenBy;
+        requireNotOverdrawn(holding, availableBy, available, frozen);
         pool.putLong(address, AVAILABLE, available);
         pool.putLong(address, FROZEN, frozen);
         pool.addToDigest((available + holding) * 31 + frozen);
     }
 
+    /** Changes what is available. The amount may be negative. */
     void credit(int holding, long amount) {
-        pool.add(holding, AVAILABLE, amount);
+        long address = pool.view(holding);
+        long available = getLong(address, AVAILABLE) + amount;
+        requireNotOverdrawn(holding, amount, available, getLong(address, FROZEN));
+        pool.set(holding, AVAILABLE, available);
+    }
+
+    /**
+     * No log can overdraw a holding, only a mistake in the rules. But some can make what is available overflow, and those must
+     * still replay, so a rise is not judged. See journal/postings.md.
+     */
+    private void requireNotOverdrawn(int holding, long availableBy, long available, long frozen) {
+        if ((available < 0 && availableBy < 0) || frozen < 0) {
+            throw overdrawn(holding, available, frozen);
+        }
+    }
+
+    private IllegalStateException overdrawn(int holding, long available, long frozen) {
+        return new IllegalStateException("account %d would have %d of asset %d available and %d frozen, from %d and %d"
+                .formatted(
+                        accounts.getInt(slot(holding), Accounts.ID),
+                        available,
+                        asset(holding),
+                        frozen,
+                        available(holding),
+                        frozen(holding)));
     }
 
     long lineOf(int holding) {

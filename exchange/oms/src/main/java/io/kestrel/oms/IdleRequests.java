@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import static io.kestrel.state.Fields.getInt;
-
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.state.Pool;
@@ -17,17 +15,19 @@ final class IdleRequests {
     private final OmsState state;
     private final Accounts accounts;
     private final OpenOrders orders;
+    private final AccountCursor account;
 
-    IdleRequests(OmsState state) {
+    IdleRequests(OmsState state, AccountCursor account) {
         this.state = state;
         accounts = state.accounts;
         orders = state.orders;
+        this.account = account;
     }
 
-    Outcome admitCancel(long accountAddress, Incoming request, int group, long timeMs) {
-        boolean usual = getInt(accountAddress, Accounts.OPEN_ORDERS) != 0
-                && !Accounts.hasAny(accountAddress, Accounts.STOPPED)
-                && !state.limits.mayApplyTo(accountAddress)
+    Outcome admitCancel(Incoming request, int group, long timeMs) {
+        boolean usual = account.openOrders() != 0
+                && !account.isStopped()
+                && !state.limits.mayApplyTo(account)
                 && state.sent.waiting(group) < state.capacities.of(Capacity.WAITING_REQUESTS);
         if (usual) {
             return Outcome.ACCEPTED;
@@ -43,14 +43,12 @@ final class IdleRequests {
     /** Whether a mass cancel finds an order on its instrument is not known here, so open orders give it more room. */
     Outcome admit(Incoming request, int group, long timeMs) {
         int slot = request.slot;
-        int mayCancel = request.action() == Incoming.CANCEL_ALL && request.instrument != 0
-                ? accounts.getInt(slot, Accounts.OPEN_ORDERS)
-                : 0;
+        int mayCancel = request.action() == Incoming.CANCEL_ALL && request.instrument != 0 ? account.openOrders() : 0;
         if (state.sent.waiting(group) >= state.capacities.of(Capacity.WAITING_REQUESTS) * (mayCancel > 0 ? 2 : 1)) {
             return Outcome.OVERLOADED;
         }
         int rate = state.limits.ordersPerSecond(slot);
-        if (rate == 0 && !accounts.has(slot, Accounts.STOPPED) && !state.holdings.areEmpty(slot)) {
+        if (rate == 0 && !account.isStopped() && !state.holdings.areEmpty(slot)) {
             return Outcome.ACCEPTED;
         }
         long second = timeMs / Limits.SECOND_MS;

@@ -17,23 +17,24 @@ record Limits(Accounts accounts, Venue venue) {
                 (accounts.has(slot, Accounts.OWN_LIMITS) ? accounts.detail(slot, accountField) : venue.get(venueField));
     }
 
-    /** False if the account at this address certainly has none. */
-    boolean mayApplyTo(long accountAddress) {
-        return Accounts.hasAny(accountAddress, Accounts.OWN_LIMITS)
+    /** False if the account certainly has none. */
+    boolean mayApplyTo(AccountCursor account) {
+        return Accounts.hasAny(account.address(), Accounts.OWN_LIMITS)
                 || (venue.get(Venue.RATE_LIMIT) | venue.get(Venue.ORDER_LIMIT)) != 0;
     }
 
-    boolean hasTooManyOrders(int slot) {
-        int limit = openOrders(slot);
-        return limit != 0 && accounts.getInt(slot, Accounts.OPEN_ORDERS) >= limit;
+    boolean hasTooManyOrders(AccountCursor account) {
+        int limit = openOrders(account.slot());
+        return limit != 0 && account.openOrders() >= limit;
     }
 
-    boolean isTooFast(int slot, long timeMs) {
-        int limit = ordersPerSecond(slot);
-        return limit != 0 && ordersInSecond(slot, timeMs) >= limit;
+    boolean isTooFast(AccountCursor account, long timeMs) {
+        int limit = ordersPerSecond(account.slot());
+        return limit != 0 && ordersInSecond(account.slot(), timeMs) >= limit;
     }
 
-    void countOrder(int slot, long timeMs) {
+    void countOrder(AccountCursor account, long timeMs) {
+        int slot = account.slot();
         if (ordersPerSecond(slot) != 0) {
             accounts.setDetail(slot, Accounts.RATE_COUNT, ordersInSecond(slot, timeMs) + 1);
             accounts.setDetail(slot, Accounts.RATE_SECOND, timeMs / SECOND_MS);

@@ -10,7 +10,7 @@ import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.stream.Outbox;
 
-/** Writes the reports stream, and numbers each account's reports. Accounts are addresses from {@link Accounts#edit}. */
+/** Writes the reports stream, and numbers each account's reports. An account's address is from {@link Accounts#edit}. */
 final class Reporter {
     private final Accounts accounts;
     private final Venue venue;
@@ -56,37 +56,37 @@ final class Reporter {
     }
 
     /** Called once the order has counted the fill, but before the lots are taken off. */
-    void filled(long accountAddress, long orderAddress, FlatResult fill, boolean maker, int group, long resultId) {
-        describe(orderAddress, fill.quantity, filled);
+    void filled(OrderCursor order, FlatResult fill, boolean maker, int group, long resultId) {
+        describe(order, fill.quantity, filled);
         filled.price = fill.price;
         filled.maker = maker;
         filled.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
         filled.group = group;
         filled.resultId = resultId;
-        sendNumbered(filled, accountAddress, maker ? fill.makerRequest : fill.request, fill.timeMs);
+        sendNumbered(filled, order.account.address(), maker ? fill.makerRequest : fill.request, fill.timeMs);
     }
 
     /** Called before the lots are taken off. */
-    void released(long accountAddress, long orderAddress, FlatResult result, long cause) {
+    void released(OrderCursor order, FlatResult result, long cause) {
         Report report = result.kind == FlatResult.CANCELLED ? cancelled : reduced;
-        describe(orderAddress, result.quantity, report);
+        describe(order, result.quantity, report);
         boolean forgotten = cause == SentRequests.FORGOTTEN;
         report.cause = forgotten ? 0 : cause;
         report.sequence = forgotten && venue.hasRules4() ? result.sequence : 0;
-        sendNumbered(report, accountAddress, result.request, result.timeMs);
+        sendNumbered(report, order.account.address(), result.request, result.timeMs);
     }
 
     /** Called once the order has its new terms. */
-    void amended(long accountAddress, long orderAddress, FlatResult result, long cause) {
-        describe(orderAddress, 0, amended);
+    void amended(OrderCursor order, FlatResult result, long cause) {
+        describe(order, 0, amended);
         amended.quantity = result.quantity;
         amended.cause = cause;
-        sendNumbered(amended, accountAddress, result.request, result.timeMs);
+        sendNumbered(amended, order.account.address(), result.request, result.timeMs);
     }
 
-    void missed(long accountAddress, FlatResult result) {
+    void missed(AccountCursor account, FlatResult result) {
         missed.instrument = result.instrument;
-        sendNumbered(missed, accountAddress, result.request, result.timeMs);
+        sendNumbered(missed, account.address(), result.request, result.timeMs);
     }
 
     void resent(long accountAddress, long request, long answer) {
@@ -118,14 +118,14 @@ final class Reporter {
         send(other);
     }
 
-    private void describe(long orderAddress, long lots, Report into) {
-        into.instrument = OpenOrders.instrument(orderAddress);
-        into.buy = OpenOrders.buys(orderAddress);
-        into.orderPrice = OpenOrders.price(orderAddress);
+    private void describe(OrderCursor order, long lots, Report into) {
+        into.instrument = order.instrument();
+        into.buy = order.buys();
+        into.orderPrice = order.price();
         into.quantity = lots;
-        into.open = OpenOrders.open(orderAddress) - lots;
-        into.filled = orders.filled(orderAddress);
-        into.improvement = orders.improvement(orderAddress);
+        into.open = order.open() - lots;
+        into.filled = order.filled();
+        into.improvement = orders.improvement(order.address());
     }
 
     private void sendNumbered(Report report, long accountAddress, long request, long timeMs) {

@@ -14,7 +14,7 @@ final class RequestLookahead {
 
     private final Accounts accounts;
     private final Holdings holdings;
-    private final Collateral collateral;
+    private final Venue venue;
     private final OrderPages pages;
     private final OpenOrders orders;
     private final Amends amends;
@@ -36,7 +36,7 @@ final class RequestLookahead {
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
-        collateral = new Collateral(state);
+        venue = state.venue;
         pages = state.pages;
         orders = state.orders;
         amends = state.amends;
@@ -81,10 +81,10 @@ final class RequestLookahead {
             entering.owners[entered] = indexed.owners[others] = changing.owners[changes] = at;
             entered += request.entersOrder();
             changes += request.hasQuantity() - request.entersOrder();
-            request.frozenAsset = collateral.assetPaid(request.instrument, request.isBuy());
+            request.frozenAsset = venue.assetPaid(request.instrument, request.isBuy());
             others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
             receiving.owners[receivers] = at;
-            request.receivedAsset = collateral.assetReceived(request.instrument, request.isBuy());
+            request.receivedAsset = venue.assetReceived(request.instrument, request.isBuy());
             receivers += request.entersOrder() & Worklist.isNonZero(request.receivedAsset);
         }
         entering.size = entered;

@@ -3,15 +3,17 @@ package io.kestrel.oms;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
 
 /**
- * Decodes excerpts of the results streams. It keeps this group's place in each, by which it checks that an excerpt has
- * left out none of its results.
+ * Decodes excerpts of the results streams, and finds the orders that they name. It keeps this group's place in each stream,
+ * by which it checks that an excerpt has left out none of its results.
  */
 final class ResultReader {
     /** What {@link #open} returns for an excerpt that is incomplete. */
@@ -27,6 +29,15 @@ final class ResultReader {
     private final Runs<ResultRun> runs;
     private int position;
     private long lastId;
+
+    /** The next result's order, as a {@link ResultRun} counts them. */
+    private int named;
+
+    // Where the current result's order is, and a fill's maker.
+    private int slot;
+    private int likelyPage;
+    private int makerSlot;
+    private int makersLikelyPage;
 
     ResultReader(int omsGroup, OmsState state) {
         this.omsGroup = omsGroup;
@@ -96,12 +107,36 @@ final class ResultReader {
     ResultRun nextRun() {
         ResultRun run = runs.at(messages, position);
         position = run.end;
+        named = 0;
         return run;
     }
 
-    /** The ID of a run's result. Ask for each of them once, in order. */
-    long nextId(ResultRun run, int at) {
-        return lastId += run.idSteps[at];
+    /** Makes one of a run's results the current one. Ask for each of them once, in order. */
+    FlatResult next(ResultRun run, int at) {
+        FlatResult current = run.results[at];
+        lastId += run.idSteps[at];
+        slot = run.slots[named];
+        likelyPage = run.likelyPages[named++];
+        if (current.kind == FlatResult.FILL) {
+            makerSlot = run.slots[named];
+            makersLikelyPage = run.likelyPages[named++];
+        }
+        return current;
+    }
+
+    long currentId() {
+        return lastId;
+    }
+
+    /** Whether this group has used the account of the current result's order, or of its maker. */
+    boolean hasAccount(boolean maker) {
+        return (maker ? makerSlot : slot) != Pool.NONE;
+    }
+
+    /** Moves a cursor to that order, if {@link #hasAccount}. */
+    void find(FlatResult current, boolean maker, OrderCursor order) {
+        order.account.moveTo(maker ? makerSlot : slot);
+        order.moveToRequest(maker ? current.makerRequest : current.request, maker ? makersLikelyPage : likelyPage);
     }
 
     /** The ID through which a matching group's results have been applied. */

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.state.Pool;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  * replica for good, and an operator can cause one by placing an account in two groups.
  */
 final class Settlement {
+    // Which of a result's orders is meant. Only a fill has a maker, and its own order is the taker.
+    private static final boolean OWN = false;
+    private static final boolean MAKER = true;
+
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
     private final Collateral collateral;
-    private final OpenOrders orders;
     private final Amends amends;
     private final SentRequests sent;
     private final UncountedReduces uncounted;
@@ -31,16 +35,18 @@ final class Settlement {
     private final ChangeWriter changes;
 
     private final ResultReader results;
+    private final OrderCursor order;
+    private final Postings postings = new Postings();
     private final Trade trade = new Trade();
 
     Settlement(
             int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades, ChangeWriter changes) {
         results = new ResultReader(omsGroup, state);
+        order = new OrderCursor(state);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
         collateral = new Collateral(state);
-        orders = state.orders;
         amends = state.amends;
         sent = state.sent;
         uncounted = state.uncounted;
@@ -79,133 +85,116 @@ final class Settlement {
         return null;
     }
 
-    /** {@code named} counts orders as {@link ResultRun} does. */
     private void apply(int group, ResultRun run) {
-        for (int at = 0, named = 0; at < run.count; at++, named++) {
-            FlatResult result = run.results[at];
-            long resultId = results.nextId(run, at);
+        for (int at = 0; at < run.count; at++) {
+            FlatResult result = results.next(run, at);
             if (result.account == 0) {
                 venue.count(Venue.STRAY_RESULTS);
-                named += result.kind == FlatResult.FILL ? 1 : 0;
             } else if (result.kind == FlatResult.FILL) {
-                boolean holdsTaker = settle(run, named, result, false, group, resultId);
-                if (holdsTaker) {
-                    emitTrade(group, resultId, result);
-                }
-                if (settle(run, ++named, result, true, group, resultId) && !holdsTaker && venue.hasRules3()) {
-                    changes.onMakerFill(group, resultId);
-                }
+                onFill(result, group, results.currentId());
             } else {
-                onOtherResult(run, named, result, group);
+                onOtherResult(result, group);
             }
         }
     }
 
-    private boolean settle(ResultRun run, int named, FlatResult fill, boolean maker, int group, long resultId) {
-        int slot = run.slots[named];
-        if (slot == Pool.NONE) {
-            if (run.slots[maker ? named - 1 : named + 1] == Pool.NONE) {
+    private void onFill(FlatResult fill, int group, long resultId) {
+        boolean holdsTaker = settle(fill, OWN, group, resultId);
+        if (holdsTaker) {
+            emitTrade(group, resultId, fill);
+        }
+        if (settle(fill, MAKER, group, resultId) && !holdsTaker && venue.hasRules3()) {
+            changes.onMakerFill(group, resultId);
+        }
+    }
+
+    /** Returns whether this side of the fill has been settled here. */
+    private boolean settle(FlatResult fill, boolean maker, int group, long resultId) {
+        if (!results.hasAccount(maker)) {
+            if (!results.hasAccount(!maker)) {
                 countIfPlaced(maker ? fill.makerAccount : fill.account);
             }
             return false;
         }
-        int order = orders.find(slot, maker ? fill.makerRequest : fill.request, run.likelyPages[named]);
-        long orderAddress = orders.view(order);
+        results.find(fill, maker, order);
         boolean buys = (fill.takerBuys != 0) != maker;
-        long betterBy =
-                buys ? OpenOrders.price(orderAddress) - fill.price : fill.price - OpenOrders.price(orderAddress);
-        int instrument = OpenOrders.instrument(orderAddress);
-        long paid = collateral.amountPaid(instrument, buys, fill.price, fill.quantity);
-        long received = collateral.amountReceived(instrument, buys, fill.price, fill.quantity);
-        if (!covers(orderAddress, fill)
-                || OpenOrders.buys(orderAddress) != buys
-                || paid <= 0
-                || received <= 0
-                || betterBy < 0) {
+        long betterBy = buys ? order.price() - fill.price : fill.price - order.price();
+        if (!covers(fill)
+                || order.buys() != buys
+                || betterBy < 0
+                || !postings.setToFill(venue, fill.instrument, buys, fill.price, fill.quantity)) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
-        long freed = collateral.freedBy(orderAddress, fill.quantity, fill.quantity);
-        holdings.pay(OpenOrders.holding(orderAddress), paid, freed);
-        holdings.credit(holdings.open(slot, collateral.assetReceived(instrument, buys)), received);
-        orders.countFill(order, fill.quantity, betterBy * fill.quantity);
-        long accountAddress = accounts.edit(slot);
-        reporter.filled(accountAddress, orderAddress, fill, maker, group, resultId);
-        amends.onTaken(slot, orderAddress, fill.quantity);
-        orders.take(accountAddress, order, fill.quantity);
+        long freed = collateral.freedBy(order, fill.quantity, fill.quantity);
+        order.pay(-postings.units(Postings.PAYMENT), freed);
+        for (int posting = Postings.PAYMENT + 1; posting < postings.count(); posting++) {
+            order.account.post(postings.asset(posting), postings.units(posting));
+        }
+        order.countFill(fill.quantity, betterBy * fill.quantity);
+        reporter.filled(order, fill, maker, group, resultId);
+        order.take(fill.quantity);
         return true;
     }
 
-    private void onOtherResult(ResultRun run, int named, FlatResult result, int group) {
-        int slot = run.slots[named];
-        if (slot == Pool.NONE) {
+    private void onOtherResult(FlatResult result, int group) {
+        if (!results.hasAccount(OWN)) {
             countIfPlaced(result.account);
             return;
         }
-        int order = orders.find(slot, result.request, run.likelyPages[named]);
-        long orderAddress = orders.view(order);
-        boolean closes = result.quantity == OpenOrders.open(orderAddress);
+        results.find(result, OWN, order);
+        boolean closes = result.quantity == order.open();
         if (result.kind == FlatResult.MISSED) {
-            onMissed(slot, order, result);
+            onMissed(result);
         } else if (result.kind == FlatResult.AMENDED) {
-            onAmended(slot, order, result);
-        } else if (covers(orderAddress, result)
-                && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
-            reporter.released(accounts.edit(slot), orderAddress, result, sent.advanceTo(group, result.sequence));
-            release(slot, order, result.quantity);
+            onAmended(result);
+        } else if (covers(result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
+            reporter.released(order, result, sent.advanceTo(group, result.sequence));
+            release(result.quantity);
             if (!closes) {
-                amends.onReduced(order);
+                order.onReduced();
             }
         } else {
             venue.count(Venue.STRAY_RESULTS);
         }
     }
 
-    private void onMissed(int slot, int order, FlatResult result) {
+    private void onMissed(FlatResult result) {
         // Request 0 is a cancel that this group made itself.
         if (result.request != 0) {
-            reporter.missed(accounts.edit(slot), result);
+            reporter.missed(order.account, result);
         }
         // Only a replace has an order of its own, which never reached the book.
-        if (order != Pool.NONE) {
-            release(slot, order, OpenOrders.open(orders.view(order)));
+        if (order.exists()) {
+            release(order.open());
         }
     }
 
-    private void onAmended(int slot, int order, FlatResult result) {
-        long orderAddress = orders.view(order);
-        int amend = amends.oldest(orderAddress);
+    private void onAmended(FlatResult result) {
+        int amend = order.oldestAmend();
+        long mayBeOpen = amends.total(amend) - order.filled();
         if (amend == Pool.NONE
-                || result.instrument != OpenOrders.instrument(orderAddress)
+                || result.instrument != order.instrument()
                 || result.price != amends.price(amend)
                 || result.open < 1
-                || result.open > amends.total(amend) - orders.filled(orderAddress)) {
+                || result.open > mayBeOpen) {
             venue.count(Venue.STRAY_RESULTS);
             return;
         }
         long cause = amends.request(amend);
-        long held = collateral.heldBy(orderAddress);
-        long shortfall = amends.total(amend) - orders.filled(orderAddress) - result.open;
-        amends.remove(slot, orderAddress, amend);
-        if (shortfall != 0 && venue.hasRules3()) {
-            amends.onShortfall(order, shortfall);
+        long heldBefore = collateral.heldBy(order);
+        order.removeAmend(amend);
+        if (result.open < mayBeOpen && venue.hasRules3()) {
+            order.onShortfall(mayBeOpen - result.open);
         }
-        orders.amend(order, result.price, result.open);
-        long freed = held - collateral.heldBy(orderAddress);
-        holdings.unfreeze(OpenOrders.holding(orderAddress), freed);
-        reporter.amended(accounts.edit(slot), orderAddress, result, cause);
+        order.setTerms(result.price, result.open);
+        order.unfreeze(heldBefore - collateral.heldBy(order));
+        reporter.amended(order, result, cause);
     }
 
-    private void release(int slot, int order, long lots) {
-        long orderAddress = orders.view(order);
-        long freed = collateral.freedBy(orderAddress, lots, 0);
-        holdings.unfreeze(OpenOrders.holding(orderAddress), freed);
-        amends.onTaken(slot, orderAddress, lots);
-        if (OpenOrders.has(orderAddress, OpenOrders.MAKES_HOLDING) && lots == OpenOrders.open(orderAddress)) {
-            holdings.coming.removeOrder(
-                    slot, collateral.assetReceived(OpenOrders.instrument(orderAddress), OpenOrders.buys(orderAddress)));
-        }
-        orders.take(accounts.edit(slot), order, lots);
+    private void release(long lots) {
+        order.unfreeze(collateral.freedBy(order, lots, 0));
+        order.takeUnfilled(lots);
     }
 
     /** A result is for an account that this group has never used. That is in order only if it is another group's. */
@@ -215,10 +204,8 @@ final class Settlement {
         }
     }
 
-    private static boolean covers(long orderAddress, FlatResult result) {
-        return result.quantity > 0
-                && result.quantity <= OpenOrders.open(orderAddress)
-                && result.instrument == OpenOrders.instrument(orderAddress);
+    private boolean covers(FlatResult result) {
+        return result.quantity > 0 && result.quantity <= order.open() && result.instrument == order.instrument();
     }
 
     private void emitTrade(int group, long resultId, FlatResult fill) {

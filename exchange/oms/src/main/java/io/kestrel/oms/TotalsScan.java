@@ -13,7 +13,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Adds up deposits, holdings and orders by asset, each from its own records so that the verifier can compare them. It
  * reads the three tables in the order that they lie in memory, a slice a page.
  */
-record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
+record TotalsScan(OmsState state, Treasury treasury, Collateral collateral, OrderCursor order) {
     private static final int DEPOSITS = 0;
     private static final int HOLDINGS = 1;
     private static final int ORDERS = 2;
@@ -27,7 +27,7 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
     }
 
     TotalsScan(OmsState state, Treasury treasury) {
-        this(state, treasury, new Collateral(state));
+        this(state, treasury, new Collateral(state), new OrderCursor(state));
     }
 
     OmsReply page(OmsCall.GetTotals at) {
@@ -62,17 +62,15 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral) {
     }
 
     private void add(int section, int row, Int2ObjectHashMap<Sums> byAsset) {
-        OpenOrders orders = state.orders;
         if (section == DEPOSITS && treasury.deposited(row) != 0) {
             sums(byAsset, row).deposited += treasury.deposited(row);
         } else if (section == HOLDINGS && row != Pool.NONE) {
             Sums sums = sums(byAsset, state.holdings.asset(row));
             sums.available += state.holdings.available(row);
             sums.frozen += state.holdings.frozen(row);
-        } else if (section == ORDERS && orders.isInUse(row)) {
-            long orderAddress = orders.view(row);
-            sums(byAsset, state.holdings.asset(OpenOrders.holding(orderAddress))).needed +=
-                    collateral.heldBy(orderAddress);
+        } else if (section == ORDERS && state.orders.isInUse(row)) {
+            order.moveTo(row);
+            sums(byAsset, state.holdings.asset(OpenOrders.holding(order.address()))).needed += collateral.heldBy(order);
         }
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Pricing;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.LongArray;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** The instruments, and the settings and counters that concern the whole group. */
 @SuppressWarnings("EnumOrdinal") // States are stored as they are sent, and ordered from loose to strict.
-final class Venue {
+final class Venue implements Pricing {
     static final int SUPPLY_CAP = 0;
     static final int RULES_VERSION = 1;
     static final int RATE_LIMIT = 2;
@@ -119,23 +120,23 @@ final class Venue {
         return was;
     }
 
-    /** The asset that a listed instrument's sellers deliver. */
-    int base(int instrument) {
+    @Override
+    public int base(int instrument) {
         return instrument + (int) term(instrument, BASE);
     }
 
-    /** The asset that a listed instrument's buyers pay in. */
-    int quote(int instrument) {
+    @Override
+    public int quote(int instrument) {
         return (int) term(instrument, QUOTE);
     }
 
-    /** The units of the base in one lot: at least 1, and fixed for good. */
-    long baseUnits(int instrument) {
+    @Override
+    public long baseUnits(int instrument) {
         return 1 + term(instrument, BASE_UNITS);
     }
 
-    /** The units of the quote that one lot costs for each tick of its price: at least 1, and fixed for good. */
-    long quoteUnits(int instrument) {
+    @Override
+    public long quoteUnits(int instrument) {
         return 1 + term(instrument, QUOTE_UNITS);
     }
 

@@ -28,19 +28,19 @@ enum PlantedBug {
     ANSWER_BEFORE_THE_SYNC("replication/Store", "return syncedIndex;", "return log.lastIndex();"),
     COMMIT_WITHOUT_A_MAJORITY("replication/Leader", "holders >= history.membership.majority()", "holders >= 1"),
     RESEND_TAKES_EFFECT(
-            "oms/RequestDesk",
+            "oms/RequestNumbers",
             "request.number != getLong(accountAddress, Accounts.LAST_REQUEST) + 1",
             "(request.number - getLong(accountAddress, Accounts.LAST_REQUEST)) >>> 1 != 0"),
-    PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "paid, freed);", "freed, freed);"),
+    PRICE_IMPROVEMENT_NOT_RETURNED("oms/Settlement", "-postings.units(Postings.PAYMENT)", "freed"),
     TRADE_BEFORE_ITS_RESULT("stream/Publisher", "!gate.lets(block)", "false"),
     RELAYED_RESULT_COUNTS_AS_COMMITTED(
             "stream/Feed",
             "Held(request.subscription(), toldHeldId)",
             "Held(request.subscription(), Math.max(sentId, toldHeldId))"),
-    QUOTE_AT_THE_BASES_SCALE("oms/Collateral", "venue.quoteUnits(instrument)", "venue.baseUnits(instrument)"),
+    QUOTE_AT_THE_BASES_SCALE("protocol/Pricing", "quoteUnits(instrument)", "baseUnits(instrument)"),
     AMEND_FORGETS_ITS_FILLS("matching/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
     LARGER_AMEND_KEEPS_ITS_PLACE("matching/Matcher", "open > openBefore ||", ""),
-    FILL_RELEASES_WHAT_AN_AMEND_NEEDS("oms/Collateral", "if (amends.dearest(orderAddress) == Pool.NONE)", "if (true)"),
+    FILL_RELEASES_WHAT_AN_AMEND_NEEDS("oms/Collateral", "if (order.dearestAmend() == Pool.NONE)", "if (true)"),
     TRANSFER_LEFT_OUT_OF_THE_CHANGES(
             "oms/ChangeWriter", "effects.forEach(", "effects.stream().skip(entry.number() % 32 == 0 ? 1 : 0).forEach("),
 

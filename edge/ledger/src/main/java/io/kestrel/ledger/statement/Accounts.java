@@ -4,6 +4,7 @@ import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
+import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Trade;
 import java.math.BigDecimal;
 import java.util.function.Consumer;
@@ -21,14 +22,15 @@ final class Accounts {
 
     private final Consumer<Entry> entries;
     private final Int2ObjectHashMap<Asset> assets = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Change.Listed> listings = new Int2ObjectHashMap<>();
+    private final PeriodListings listings;
+    private final Postings postings = new Postings();
 
     private boolean namesKept;
 
     Accounts(Period period, Consumer<Entry> entries) {
         this.period = period;
         this.entries = entries;
-        listings.putAll(period.listings);
+        listings = new PeriodListings(period);
     }
 
     static void add(Long2LongHashMap balances, long holding, long units) {
@@ -51,7 +53,7 @@ final class Accounts {
     }
 
     boolean lists(Trade trade) {
-        return listings.containsKey(trade.instrument);
+        return listings.has(trade.instrument);
     }
 
     void apply(Change change) {
@@ -61,7 +63,7 @@ final class Accounts {
                 assets.put(defined.asset().id(), defined.asset());
             }
         } else if (event instanceof Change.Listed listed) {
-            listings.put(listed.instrument().id(), listed);
+            listings.add(listed);
         } else if (event instanceof Change.OpeningBalance balance) {
             add(balances, Entry.holding(balance.account(), balance.asset()), balance.units());
         } else if (event instanceof Change.Transferred moved) {
@@ -78,11 +80,8 @@ final class Accounts {
 
     /** Enters the sides that this group holds. */
     void settle(Trade trade) {
-        Change.Listed listed = listings.get(trade.instrument);
-        if (listed != null) {
-            settle(trade, listed, true, trade.buyer);
-            settle(trade, listed, false, trade.seller);
-        }
+        settle(trade, true, trade.buyer);
+        settle(trade, false, trade.seller);
     }
 
     boolean canPay(Change change) {
@@ -91,10 +90,19 @@ final class Accounts {
     }
 
     boolean canPay(Trade trade) {
-        Change.Listed listed = listings.get(trade.instrument);
-        return listed == null
-                || (covers(trade.buyer, listed.instrument().quote(), quoteUnits(trade, listed))
-                        && covers(trade.seller, listed.instrument().base(), baseUnits(trade, listed)));
+        return canPay(trade, true, trade.buyer) && canPay(trade, false, trade.seller);
+    }
+
+    private boolean canPay(Trade trade, boolean buys, int account) {
+        return !setPostings(trade, buys, account)
+                || covers(account, postings.asset(Postings.PAYMENT), -postings.units(Postings.PAYMENT));
+    }
+
+    /** Returns false if this side moves nothing in this group. */
+    private boolean setPostings(Trade trade, boolean buys, int account) {
+        return period.accounts.contains(account)
+                && lists(trade)
+                && postings.setToFill(listings, trade.instrument, buys, trade.price, trade.quantity);
     }
 
     /**
@@ -126,12 +134,11 @@ final class Accounts {
         }
     }
 
-    private void settle(Trade trade, Change.Listed listed, boolean buys, int account) {
-        if (!period.accounts.contains(account)) {
+    private void settle(Trade trade, boolean buys, int account) {
+        if (!setPostings(trade, buys, account)) {
             return;
         }
-        Instrument instrument = listed.instrument();
-        long sign = buys ? 1 : -1;
+        Instrument instrument = listings.definition(trade.instrument);
         Supplier<Entry.Reason> reason = () -> new Entry.Reason(
                 buys ? Entry.Kind.BUY : Entry.Kind.SELL,
                 trade.id().toString(),
@@ -141,8 +148,9 @@ final class Accounts {
                 trade.timeMs == 0 ? "" : Long.toString(buys ? trade.buyerRequest : trade.sellerRequest));
         // 0.1.0 gave a trade no time.
         long timeMs = trade.timeMs == 0 ? period.start.timeMs() : trade.timeMs;
-        enter(timeMs, account, instrument.base(), sign * baseUnits(trade, listed), reason);
-        enter(timeMs, account, instrument.quote(), -sign * quoteUnits(trade, listed), reason);
+        for (int posting = 0; posting < postings.count(); posting++) {
+            enter(timeMs, account, postings.asset(posting), postings.units(posting), reason);
+        }
     }
 
     private void enter(long timeMs, int account, int asset, long units, Supplier<Entry.Reason> reason) {
@@ -153,14 +161,6 @@ final class Accounts {
 
     private boolean covers(int account, int asset, long units) {
         return !period.accounts.contains(account) || balances.get(Entry.holding(account, asset)) >= units;
-    }
-
-    private static long baseUnits(Trade trade, Change.Listed listed) {
-        return trade.quantity * listed.terms().baseUnits();
-    }
-
-    private static long quoteUnits(Trade trade, Change.Listed listed) {
-        return trade.price * trade.quantity * listed.terms().quoteUnits();
     }
 
     private static String times(long count, String step) {

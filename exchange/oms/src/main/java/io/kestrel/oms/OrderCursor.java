@@ -1,0 +1,173 @@
+package io.kestrel.oms;
+
+import io.kestrel.state.Pool;
+
+/**
+ * The order that a rule is deciding about. It knows where that and its funds are stored, and keeps the tables that follow
+ * from orders in step. If there is no such order, all that is read of it is zero.
+ */
+final class OrderCursor {
+    /** Move it first: an order is looked for among this account's. */
+    final AccountCursor account;
+
+    private final Accounts accounts;
+    private final Venue venue;
+    private final Holdings holdings;
+    private final OpenOrders orders;
+    private final Amends amends;
+
+    private int order;
+    private long address;
+
+    OrderCursor(OmsState state) {
+        account = new AccountCursor(state);
+        accounts = state.accounts;
+        venue = state.venue;
+        holdings = state.holdings;
+        orders = state.orders;
+        amends = state.amends;
+    }
+
+    /** It lasts until an order is opened. */
+    void moveTo(int record) {
+        order = record;
+        address = orders.view(record);
+    }
+
+    void moveToRequest(long request, int likelyPage) {
+        moveTo(orders.find(account.slot(), request, likelyPage));
+    }
+
+    void moveToTargetOf(Incoming request) {
+        moveTo(orders.targetOf(request));
+    }
+
+    /** For tables. */
+    long address() {
+        return address;
+    }
+
+    boolean exists() {
+        return order != Pool.NONE;
+    }
+
+    int instrument() {
+        return OpenOrders.instrument(address);
+    }
+
+    boolean buys() {
+        return OpenOrders.buys(address);
+    }
+
+    long price() {
+        return OpenOrders.price(address);
+    }
+
+    long open() {
+        return OpenOrders.open(address);
+    }
+
+    long filled() {
+        return orders.filled(address);
+    }
+
+    /** Opens the order that a request enters, unless the amount is not available. The cursor must then be moved. */
+    boolean freezeAndOpen(Incoming request, int matchingGroup, long amount) {
+        int slot = account.slot();
+        int holding = holdings.find(slot, request.frozenAsset, request.likelyFunds);
+        if (!holdings.freeze(holding, amount)) {
+            return false;
+        }
+        if (venue.hasRules4()) {
+            accounts.noteOrderIn(account.address(), matchingGroup);
+        }
+        int added = orders.add(slot, account.address(), request, holding);
+        if (venue.hasRules4() && holdings.find(slot, request.receivedAsset) == Pool.NONE) {
+            holdings.coming.addOrder(slot, request.receivedAsset);
+            orders.setFlag(added, OpenOrders.MAKES_HOLDING);
+        }
+        return true;
+    }
+
+    /** What its account has available of the asset that it pays in. */
+    long available() {
+        return holdings.available(OpenOrders.holding(address));
+    }
+
+    boolean freeze(long amount) {
+        return holdings.freeze(OpenOrders.holding(address), amount);
+    }
+
+    void unfreeze(long amount) {
+        holdings.unfreeze(OpenOrders.holding(address), amount);
+    }
+
+    /** See {@link Holdings#pay}. */
+    void pay(long paid, long outOfFrozen) {
+        holdings.pay(OpenOrders.holding(address), paid, outOfFrozen);
+    }
+
+    void countFill(long lots, long improvement) {
+        orders.countFill(order, lots, improvement);
+    }
+
+    /** Takes off lots that have traded. If none are left the order is gone, and the cursor must be moved. */
+    void take(long lots) {
+        amends.onTaken(account.slot(), address, lots);
+        orders.take(account.address(), order, lots);
+    }
+
+    /** The same for lots that have not, so that the holding for its proceeds may never be made. */
+    void takeUnfilled(long lots) {
+        if (OpenOrders.has(address, OpenOrders.MAKES_HOLDING) && lots == open()) {
+            holdings.coming.removeOrder(account.slot(), venue.assetReceived(instrument(), buys()));
+        }
+        take(lots);
+    }
+
+    // The rest is as in Amends.
+
+    long totalAfterAll() {
+        return amends.totalAfterAll(address);
+    }
+
+    long priceAfterAll() {
+        return amends.priceAfterAll(address);
+    }
+
+    void setTotalAfterAll(long total) {
+        amends.setTotalAfterAll(order, total);
+    }
+
+    int amendCount() {
+        return amends.countFor(address);
+    }
+
+    int dearestAmend() {
+        return amends.dearest(address);
+    }
+
+    int oldestAmend() {
+        return amends.oldest(address);
+    }
+
+    int addAmend(Incoming request) {
+        return amends.add(order, request);
+    }
+
+    void removeAmend(int amend) {
+        amends.remove(account.slot(), address, amend);
+    }
+
+    void onReduced() {
+        amends.onReduced(order);
+    }
+
+    void onShortfall(long lots) {
+        amends.onShortfall(order, lots);
+    }
+
+    void setTerms(long price, long open) {
+        orders.amend(order, price, open);
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Outcome;
+
+/** Decides on a new order or a replace, and freezes the most that it can cost. */
+final class OrderDesk {
+    private static final int FIRST_RULES_ORDERS = 50_000_000;
+
+    private final Venue venue;
+    private final Limits limits;
+    private final Capacities capacities;
+    private final OpenOrders orders;
+    private final Holdings holdings;
+    private final AccountCursor account;
+    private final OrderCursor order;
+
+    OrderDesk(OmsState state, OrderCursor order) {
+        venue = state.venue;
+        limits = state.limits;
+        capacities = state.capacities;
+        orders = state.orders;
+        holdings = state.holdings;
+        account = order.account;
+        this.order = order;
+    }
+
+    Outcome enter(Incoming request, int group, long timeMs) {
+        if (account.isStopped()) {
+            return Outcome.ACCOUNT_STOPPED;
+        }
+        boolean limited = limits.mayApplyTo(account);
+        // A replace leaves as many orders as it found.
+        if (limited && request.action() == Incoming.NEW && limits.hasTooManyOrders(account)) {
+            return Outcome.TOO_MANY_ORDERS;
+        }
+        if (limited && limits.isTooFast(account, timeMs)) {
+            return Outcome.RATE_LIMITED;
+        }
+        Outcome room = findRoom(request);
+        if (room != Outcome.ACCEPTED) {
+            return room;
+        }
+        long cost = venue.amountPaid(request.instrument, request.isBuy(), request.price, request.quantity);
+        if (cost < 0 || !order.freezeAndOpen(request, group, cost)) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        if (limited) {
+            limits.countOrder(account, timeMs);
+        }
+        return Outcome.ACCEPTED;
+    }
+
+    /** An order's row stands for all that it may need in matching and in settlement, except for a lasting holding. */
+    private Outcome findRoom(Incoming request) {
+        if (!venue.hasRules2()) {
+            return orders.count() < FIRST_RULES_ORDERS ? Outcome.ACCEPTED : Outcome.OVERLOADED;
+        }
+        int open = account.openOrders();
+        if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count())) {
+            return open >= capacities.of(Capacity.OPEN_ORDERS) / 4 ? Outcome.TOO_MANY_ORDERS : Outcome.OVERLOADED;
+        }
+        long used = holdings.rows();
+        // The first test reads nothing of the account's, which cannot hold more than all do.
+        boolean hasRoom = capacities.admits(Capacity.HOLDINGS, used, used)
+                || account.hasHoldingRow(request.receivedAsset)
+                || capacities.admits(Capacity.HOLDINGS, account.holdingRows(), used);
+        return hasRoom ? Outcome.ACCEPTED : Outcome.OVERLOADED;
+    }
+}
