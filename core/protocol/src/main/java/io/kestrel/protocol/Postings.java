@@ -8,40 +8,30 @@ public final class Postings {
     /** The first posting, which comes out of what the order froze. The others change what is available, in their order. */
     public static final int PAYMENT = 0;
 
-    private static final int MOST = 2;
+    private int paidAsset;
+    private long paid;
+    private int receivedAsset;
+    private long received;
 
-    private final int[] assets = new int[MOST];
-    private final long[] units = new long[MOST];
-    private int count;
-
-    /** Returns false, and leaves no posting, unless both amounts are positive and fit in 64 bits. */
+    /** Returns whether both amounts are positive and fit in 64 bits. Otherwise the fill must move nothing. */
     public boolean setToFill(Pricing pricing, int instrument, boolean buys, long price, long lots) {
-        long paid = pricing.amountPaid(instrument, buys, price, lots);
-        long proceeds = pricing.amountPaid(instrument, !buys, price, lots);
-        count = 0;
-        if (paid <= 0 || proceeds <= 0) {
-            return false;
-        }
-        add(pricing.assetPaid(instrument, buys), -paid);
-        add(pricing.assetReceived(instrument, buys), proceeds);
-        return true;
-    }
-
-    private void add(int asset, long change) {
-        assets[count] = asset;
-        units[count++] = change;
+        paidAsset = pricing.assetPaid(instrument, buys);
+        paid = pricing.amountPaid(instrument, buys, price, lots);
+        receivedAsset = pricing.assetReceived(instrument, buys);
+        received = pricing.amountPaid(instrument, !buys, price, lots);
+        return paid > 0 && received > 0;
     }
 
     public int count() {
-        return count;
+        return 2;
     }
 
     public int asset(int posting) {
-        return assets[posting];
+        return posting == PAYMENT ? paidAsset : receivedAsset;
     }
 
     /** Negative for what leaves the account. */
     public long units(int posting) {
-        return units[posting];
+        return posting == PAYMENT ? -paid : received;
     }
 }

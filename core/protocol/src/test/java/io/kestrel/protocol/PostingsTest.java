@@ -53,13 +53,9 @@ class PostingsTest {
         "1000000000000000000,1",
         "1,10000000000000000"
     })
-    void anAmountThatIsNotPositiveOrDoesNotFitLeavesNoPosting(long price, long lots) {
-        for (boolean buys : new boolean[] {true, false}) {
-            postings.setToFill(PRICING, 1, buys, 1, 1);
-
-            assertThat(postings.setToFill(PRICING, 1, buys, price, lots)).isFalse();
-            assertThat(listed()).isEmpty();
-        }
+    void anAmountThatIsNotPositiveOrDoesNotFitIsRefused(long price, long lots) {
+        assertThat(postings.setToFill(PRICING, 1, true, price, lots)).isFalse();
+        assertThat(postings.setToFill(PRICING, 1, false, price, lots)).isFalse();
     }
 
     private List<String> listed() {
