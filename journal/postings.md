@@ -32,7 +32,7 @@ was the same, and both allocate 5 to 8 bytes a request. Forty histories of rando
 
 **A wrong guess.** The postings were first kept in two arrays, which we took to be free. Six runs gave 661 against 656 overall, but warm `burst`
 spent 145 to 157 ns on results, against 134 to 151 before. With fields it is 137 to 146, against 134 to 141.
-That version is the parent of the commit "Keep a fill's postings in fields, which costs less than arrays".
+That version is 66fe4a67.
 
 ## Can a log make a balance negative?
 
