@@ -34,5 +34,20 @@ These are runs of 400,000 trades, on four cores of a machine with a load average
 | SQLite before | 269, 257, 314, 339, 322 |
 | SQLite after, which shares the new `SELECT` | 357, 346, 342, 361, 288 |
 
+**A restart still made two copies of one.** A model found by reading that a ledger goes on giving the old name for 2 s, while another already gives the new one.
+Staged with two ledgers on one server, they released every trade for the trim. A step that ended late gave the old name even later, since the 2 s ran from its end.
+
+They now run from just before the last commit. The ledger that counts also knows when it asked each other one, so it knows a time after which all its copies were read.
+It counts only names that it had heard before then (`ServerNames`). Each of two such names was in use after the other began, which one server cannot do. No two hosts' clocks are compared.
+
+| Option that lost | Why |
+| --- | --- |
+| Name a server by its `system_identifier` | Servers that were made from one image share it, and would never trim. Beside a ledger of 0.4.0 each server would have two names |
+| Keep a name in a table | Two databases of one server would have two |
+| Offer no copy while the server is younger than 2 s | An answer that was delayed, or a ledger that was frozen, outlasts any fixed wait |
+
+So a server's copies count about 2 s later after it or the ledger starts, and not while its commits take more than 2 s each. The bus keeps the messages meanwhile.
+A ledger of 0.4.0 counts as before until it is upgraded. Both cases of `aServerThatRestartsIsStillOneCopy` were seen to fail without the fix.
+
 **Tests.** `PooledPostgresTest` runs the whole contract through PgBouncer, with two tests of its own.
 `PostgresTest.aRoleWithOnlyTheDocumentedRightsPostsAndSaysWhatItCannotDo` withdraws every catalog table. Only PostgreSQL 15 and PgBouncer 1.18 were tried, and no managed service.

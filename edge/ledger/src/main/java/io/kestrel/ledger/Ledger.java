@@ -38,6 +38,7 @@ public final class Ledger {
     private final LedgerPort port;
     private final Tables mending;
     private final Map<String, Posting> postings = new LinkedHashMap<>();
+    private final ServerNames serverNames = new ServerNames();
     private ClusterConfig config;
     private String hazard = "";
 
@@ -181,6 +182,8 @@ public final class Ledger {
 
     private void keepReleasing(Posting posting, Worker worker) {
         List<NodeConfig> ledgers = Ledgers.posting(config, posting.stream);
+        long beforeNs = platform.nanoTime();
+        long readSinceNs = beforeNs - peers.greatestAgeNs(ledgers, beforeNs) - Posting.FRESH_NS;
         List<Holdings.Copy> copies = ledgers.stream()
                 .map(ledger -> ledger.name().equals(name) ? holdings() : peers.holdingsOf(ledger.name()))
                 .flatMap(holdings -> holdings.copies().stream())
@@ -191,7 +194,11 @@ public final class Ledger {
         String shortage =
                 storages + ledgers.size() - copies.size() >= needed ? "" : shortageOf(Integer.toString(needed));
         long ownId = posting.copy(name).map(Holdings.Copy::lastId).orElse(0L);
-        long safeId = TrimRelease.safeId(copies, needed);
+        List<Holdings.Copy> counted = copies.stream()
+                .filter(copy -> ledgers.stream().anyMatch(ledger -> ledger.name().equals(copy.storage()))
+                        || serverNames.counts(copy.storage(), readSinceNs, platform.nanoTime()))
+                .toList();
+        long safeId = TrimRelease.safeId(counted, needed);
         worker.call(
                 () -> {
                     String trouble = posting.release.step(System.nanoTime(), ownId, safeId);

@@ -30,6 +30,7 @@ final class Peers {
     private final Map<String, LedgerClient> clients = new ConcurrentHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
     private final Map<String, Holdings> holdings = new HashMap<>();
+    private final Map<String, Long> askedNs = new HashMap<>();
 
     private final Leftovers leftovers;
     private final long startNs;
@@ -55,6 +56,16 @@ final class Peers {
     /** Nothing, if the ledger did not answer the last time. */
     Holdings holdingsOf(String ledger) {
         return holdings.getOrDefault(ledger, Holdings.NONE);
+    }
+
+    /** The longest that it has been since one of these ledgers was asked for copies that {@link #holdingsOf} gives. */
+    long greatestAgeNs(List<NodeConfig> ledgers, long nowNs) {
+        return ledgers.stream()
+                .map(NodeConfig::name)
+                .filter(ledger -> !holdingsOf(ledger).copies().isEmpty())
+                .mapToLong(ledger -> nowNs - requireNonNull(askedNs.get(ledger)))
+                .max()
+                .orElse(0);
     }
 
     /** The furthest that any of these ledgers has just said it has posted. Empty while one may yet say so for the first time. */
@@ -99,7 +110,9 @@ final class Peers {
 
     private void keepAsking(String name, Worker worker) {
         LedgerClient client = requireNonNull(clients.get(name));
+        long beforeNs = platform.nanoTime();
         worker.call(() -> ask(client), answer -> {
+            askedNs.put(name, beforeNs);
             holdings.put(name, answer);
             keepAsking(name, worker);
         });

@@ -34,11 +34,12 @@ final class Poster implements AutoCloseable {
      *
      * @param held whether the database was seen to hold the cursor
      * @param server see {@link Database#server}
+     * @param serverSeenNs see {@link Tables#serverSeenNs}
      * @param trouble why the ledger is not following the bus; empty if it is
      * @param incident what this step has found wrong with the database; empty if nothing
      */
-    record Progress(Position cursor, boolean held, String server, String trouble, String incident) {
-        static final Progress NONE = new Progress(Position.START, false, "", "opening the database", "");
+    record Progress(Position cursor, boolean held, String server, long serverSeenNs, String trouble, String incident) {
+        static final Progress NONE = new Progress(Position.START, false, "", 0, "opening the database", "");
     }
 
     private final Tables tables;
@@ -84,11 +85,11 @@ final class Poster implements AutoCloseable {
                 }
             }
             String trouble = isRebuilding() ? "copying IDs up to " + copyThroughId + " from other ledgers" : "";
-            return new Progress(cursor, true, tables.server(), trouble, incident);
+            return new Progress(cursor, true, tables.server(), tables.serverSeenNs(), trouble, incident);
         } catch (SQLException | KestrelException | MalformedException e) {
             closeReader();
             LockSupport.parkNanos(RETRY_NS);
-            return new Progress(cursor, false, tables.server(), Database.explain(e), incident);
+            return new Progress(cursor, false, tables.server(), tables.serverSeenNs(), Database.explain(e), incident);
         }
     }
 

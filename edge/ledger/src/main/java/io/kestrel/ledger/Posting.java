@@ -41,9 +41,10 @@ final class Posting {
     }
 
     Optional<Holdings.Copy> copy(String ledger) {
-        return progress.held() && platform.nanoTime() - progressNs < FRESH_NS
-                ? Optional.of(new Holdings.Copy(
-                        stream, progress.server().isEmpty() ? ledger : progress.server(), cursor().id()))
+        boolean isFile = progress.server().isEmpty();
+        long seenNs = isFile ? progressNs : progress.serverSeenNs();
+        return progress.held() && platform.nanoTime() - seenNs < FRESH_NS
+                ? Optional.of(new Holdings.Copy(stream, isFile ? ledger : progress.server(), cursor().id()))
                 : Optional.empty();
     }
 

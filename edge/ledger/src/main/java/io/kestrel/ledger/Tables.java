@@ -15,6 +15,7 @@ final class Tables implements AutoCloseable {
     private final Map<String, PostedStream> streams = new HashMap<>();
     private @Nullable Connection connection;
     private String server = "";
+    private long serverSeenNs;
 
     Tables(Database database, String cluster) {
         this.database = database;
@@ -36,7 +37,9 @@ final class Tables implements AutoCloseable {
             database.begin(open);
             server = database.server(open);
             T result = work.on(posted);
+            long beforeCommitNs = System.nanoTime();
             open.commit();
+            serverSeenNs = beforeCommitNs;
             committed = true;
             return result;
         } catch (SQLException e) {
@@ -54,6 +57,11 @@ final class Tables implements AutoCloseable {
     /** Of the last transaction. See {@link Database#server}. */
     String server() {
         return server;
+    }
+
+    /** A time after which the server of the last committed transaction still ran. */
+    long serverSeenNs() {
+        return serverSeenNs;
     }
 
     @Override

@@ -22,6 +22,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -31,6 +34,7 @@ import org.postgresql.PGConnection;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class PostgresContract extends MendingContract {
     private static final Path INSTALLED = Path.of("/usr/lib/postgresql");
+    private static final long NAME_COUNTS_MS = Posting.FRESH_NS / 1_000_000 + 1_000;
 
     final Path home = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-postgres-" + UUID.randomUUID());
     private Path programs = INSTALLED;
@@ -67,6 +71,45 @@ abstract class PostgresContract extends MendingContract {
             assertTimeoutPreemptively(Duration.ofSeconds(50), () -> stepUntil(poster, 31));
         }
         assertThat(audit()).isEqualTo(whole(31));
+    }
+
+    /** The second ledger still gives the old name: from its last step, or from one that ends long after it began. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(120)
+    void aServerThatRestartsIsStillOneCopy(boolean stepEndsLate) throws Exception {
+        String other = "other_" + stepEndsLate;
+        administer("postgres", "CREATE DATABASE " + other);
+        try (var pair = new LedgerPair(folder, url(port, other, "ledger"), url())) {
+            String oldName = pair.awaitStorage(0, "");
+            assertThat(pair.awaitStorage(1, "")).isEqualTo(oldName);
+            administer("postgres", "CHECKPOINT");
+            Thread.sleep(NAME_COUNTS_MS);
+            pair.secondIsHeld = true;
+            Thread.sleep(200);
+
+            control("restart");
+            pair.awaitStorage(0, oldName);
+            Thread.sleep(NAME_COUNTS_MS);
+            if (stepEndsLate) {
+                pair.secondIsHeld = false;
+                pair.awaitStorage(1, oldName);
+            }
+
+            assertThat(pair.releasedId).hasValue(0);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aServerAndAFileAreTwoCopies() throws Exception {
+        try (var pair = new LedgerPair(folder, url(), "")) {
+            while (pair.releasedId.get() < LedgerPair.LAST_ID) {
+                Thread.sleep(10);
+            }
+
+            assertThat(pair.releasedId).hasValue(LedgerPair.LAST_ID);
+        }
     }
 
     static String url(int port, String database, String user) {
