@@ -122,6 +122,10 @@ final class LedgerCommands {
         @Override
         void run(Cluster cluster) throws IOException {
             List<NodeConfig> ledgers = NewLedgers.add(cluster, hosts, port);
+            String misplaced = NewLedgers.misplaced(cluster);
+            if (!misplaced.isEmpty()) {
+                System.err.println("warning: " + misplaced);
+            }
             try (Cluster grown = cluster.reopen()) {
                 List<NodeProcess> local = grown.localProcesses();
                 for (NodeProcess process : local) {

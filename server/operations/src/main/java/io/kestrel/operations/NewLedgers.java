@@ -26,6 +26,7 @@ public final class NewLedgers {
                         && cluster.localProcesses().size() == config.nodes().size()
                         && (!config.usesTls()
                                 || cluster.secrets().certificates().canIssue())
+                        && Ledgers.lacking(config, storages(cluster)) > 0
                 ? add(cluster, List.of(), 0)
                 : List.of();
     }
@@ -41,7 +42,8 @@ public final class NewLedgers {
         List<NodeConfig> models = unaccompaniedMembers(config);
         int count = hosts.isEmpty() ? Ledgers.lacking(config, storages(cluster)) : hosts.size();
         if (count == 0) {
-            throw new IllegalArgumentException("the cluster has "
+            String misplaced = misplaced(cluster);
+            throw new IllegalArgumentException(!misplaced.isEmpty() ? misplaced : "the cluster has "
                     + Ledgers.all(config).size() + " ledgers and needs no more; to add some anyway, give --hosts");
         }
         List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
@@ -64,6 +66,13 @@ public final class NewLedgers {
         }
         Growth.write(cluster, ledgers, Files.readString(cluster.file()));
         return ledgers;
+    }
+
+    /** See {@link Ledgers#misplaced}. */
+    public static String misplaced(Cluster cluster) {
+        return cluster.config().placement().ledgers().isEmpty()
+                ? ""
+                : Ledgers.misplaced(cluster.config(), storages(cluster));
     }
 
     private static Map<String, String> storages(Cluster cluster) {

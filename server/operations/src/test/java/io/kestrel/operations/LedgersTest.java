@@ -8,7 +8,6 @@ import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.testkit.KnownBug;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -84,12 +83,39 @@ class LedgersTest {
 
     @Test
     void aGroupThatIsPlacedOnOneServersLedgersCannotTrim() {
-        String file = ClusterEdits.withoutNode(
-                ClusterEdits.withoutNode(fileOn("a", "a", "a", "b", "c"), "oms-1-d"), "oms-1-e");
-        ClusterConfig config = ClusterFile.parse(file + "\n[[stream]]\nname = 'trades-1'\nledger = 'ledger-1'\n", FILE);
+        ClusterConfig config = placedOn("ledger-1", "a", "a", "a", "b", "c");
 
-        KnownBug.expectFailure(
-                "L18", () -> assertThat(Ledgers.cannotTrim(config)).isTrue());
+        assertThat(Ledgers.cannotTrim(config)).isTrue();
+        assertThat(lacking(config)).isZero();
+        assertThat(Ledgers.misplaced(config, Map.of()))
+                .startsWith("trades-1 is placed on ledger-1, ledger-2, ledger-3,")
+                .contains("databases to trim. ");
+    }
+
+    @Test
+    void aGroupThatIsPlacedOnTheLastLedgerGetsTheNewOnes() {
+        ClusterConfig config = placedOn("ledger-5", "a", "a", "b", "c", "a");
+
+        assertThat(Ledgers.cannotTrim(config)).isTrue();
+        assertThat(lacking(config)).isEqualTo(2);
+        assertThat(Ledgers.misplaced(config, Map.of())).isEmpty();
+    }
+
+    @Test
+    void onlyTheLedgersThatPostAPlacedGroupCount() {
+        ClusterConfig config = placedOn("ledger-3", "a", "a", "a", "b", "c");
+
+        assertThat(Ledgers.cannotTrim(config)).isFalse();
+        assertThat(lacking(config)).isZero();
+        assertThat(Ledgers.misplaced(config, Map.of())).isEmpty();
+        assertThat(Ledgers.misplaced(config, Map.of("ledger-4", "x", "ledger-5", "x")))
+                .contains("to trim while one is down");
+    }
+
+    /** Three replicas, and five ledgers. */
+    private static ClusterConfig placedOn(String ledger, String... servers) {
+        String file = ClusterEdits.withoutNode(ClusterEdits.withoutNode(fileOn(servers), "oms-1-d"), "oms-1-e");
+        return ClusterFile.parse(file + "\n[[stream]]\nname = 'trades-1'\nledger = '" + ledger + "'\n", FILE);
     }
 
     private static int lacking(ClusterConfig config) {
