@@ -22,6 +22,17 @@ silence now counts whenever the kernel is retransmitting them (`TcpInfo`). `TCP_
 **Limit.** A trader that is not read, and whose process is frozen on a live host, is noticed only once it is read again. Its heartbeats would wait behind
 its requests, and reading those without bound is what the pause prevents. `HeldRequestsTest.theOrdersOfAPausedTraderGoWhenSheFreezes` is expected to fail.
 
+**Why no timeout can lift it.** Take two traders that have sent the same requests, more than the gateway and both kernels hold. One then freezes, and the other goes on writing heartbeats.
+The gateway's window is shut, so no byte of either arrives, and both kernels acknowledge its heartbeats alike until the frozen one's receive buffer is full. So the gateway sees the same of both,
+and a rule that ends one session ends the other, which is the bug above. Something would have to change what passes between them:
+
+| Change | Why it was not made |
+| --- | --- |
+| Read on, and keep the requests | Memory without bound. Any bound only moves the limit |
+| Read on, and drop or refuse them | A trader is promised that it may send without waiting, and is slowed and not refused |
+| Credits for requests, or a second connection for heartbeats | It needs a new version of the binary protocol. Existing programs and FIX engines would stay as they are |
+| Fill the trader's buffer with heartbeats, to see whether it reads | Megabytes for each paused trader, during an overload. A live program that is blocked in a write does not read either |
+
 **Test.** `HeldRequestsTest`: the trader stays, across a change of leader too; a dead gateway's orders go; a departed trader's go; a paused trader's go with its host.
 `SharesTest.whileFullDisksHoldRequestsBackOrdersGoOnlyWithTheirGateway` rules out the same fault under full disks.
 

@@ -22,6 +22,10 @@ but is a second way of sending entries, beside the one that elections rest on.
 **What is left.** The longer log takes only memory that the state and a snapshot could not need, so a leader whose tables or disk are nearly full gives up as before. So does one whose
 follower has far more untrimmed output to fetch than state. A larger `snapshot_every_bytes`, or less load, ends either.
 
+**Why it stays open.** A follower that fetches for a time T needs the log that was written meanwhile: r × T bytes, at a rate r. If no member has room for that much, only a lower r can help.
+The group would then slow trading for a follower that no commit needs, and one slow disk could hold up the venue. So with full disks this cannot be fixed without giving that up.
+The other two cases can be, and have not been. A leader that lacks only memory could serve the log from its disk. One with much output could keep log for that too, where it has the memory.
+
 **Cost.** Beside such a follower, the leader's own restart has more to replay.
 
 **Tests.** `LongFetchTest`, of which `itEndsAlsoIfTheLeaderHasNoMemoryToSpare` is expected to fail.
