@@ -195,8 +195,9 @@ public final class Ledger {
                 storages + ledgers.size() - copies.size() >= needed ? "" : shortageOf(Integer.toString(needed));
         long ownId = posting.copy(name).map(Holdings.Copy::lastId).orElse(0L);
         List<Holdings.Copy> counted = copies.stream()
-                .filter(copy -> ledgers.stream().anyMatch(ledger -> ledger.name().equals(copy.storage()))
-                        || serverNames.counts(copy.storage(), readSinceNs, platform.nanoTime()))
+                .filter(copy ->
+                        ledgers.stream().anyMatch(ledger -> ledger.name().equals(copy.storage()))
+                                || serverNames.counts(copy.storage(), readSinceNs, platform.nanoTime()))
                 .toList();
         long safeId = TrimRelease.safeId(counted, needed);
         worker.call(

@@ -43,8 +43,11 @@ public final class NewLedgers {
         int count = hosts.isEmpty() ? Ledgers.lacking(config, storages(cluster)) : hosts.size();
         if (count == 0) {
             String misplaced = misplaced(cluster);
-            throw new IllegalArgumentException(!misplaced.isEmpty() ? misplaced : "the cluster has "
-                    + Ledgers.all(config).size() + " ledgers and needs no more; to add some anyway, give --hosts");
+            throw new IllegalArgumentException(
+                    !misplaced.isEmpty()
+                            ? misplaced
+                            : "the cluster has " + Ledgers.all(config).size()
+                                    + " ledgers and needs no more; to add some anyway, give --hosts");
         }
         List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
         int port = firstPort == 0 ? firstFree(Growth.nextPort(config), 2 * count) : firstPort;
