@@ -43,7 +43,7 @@ interface BulkInsert {
         String names =
                 IntStream.rangeClosed(1, width).mapToObj(n -> "column" + n).collect(Collectors.joining(", "));
         PreparedStatement statement = connection.prepareStatement(
-                insert + " FROM unnest(" + repeated("?", width) + ") AS given(" + names + ")");
+                insert + " FROM unnest(" + repeated("CAST(? AS bigint[])", width) + ") AS given(" + names + ")");
         return (columns, rows) -> {
             for (int column = 0; column < width; column++) {
                 statement.setObject(column + 1, Arrays.copyOf(columns[column], rows));

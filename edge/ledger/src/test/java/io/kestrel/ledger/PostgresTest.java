@@ -31,6 +31,15 @@ class PostgresTest extends PostgresContract {
     }
 
     @Test
+    void tradesArePostedWithTheDriversSimpleQueriesToo() throws SQLException {
+        var simple = new Tables(Database.at(url() + "&preferQueryMode=simple"), CLUSTER);
+        try (Poster poster = new Poster(simple, new GeneratedBus(20_000, 0), NOBODY, TRADES)) {
+            stepUntil(poster, 20_000);
+        }
+        assertThat(audit()).isEqualTo(whole(20_000));
+    }
+
+    @Test
     void postingResumesAfterTheServerCrashes() throws Exception {
         try (Poster poster = poster(CLUSTER, 300_000)) {
             long postedId = poster.step().cursor().id();
