@@ -185,6 +185,8 @@ final class ConsumerCopy {
 
     private void onRead(OmsReply reply) {
         if (reply instanceof OmsReply.Consumers read) {
+            // Or over a slow link the next question would always be due before this answer was used.
+            checkedNs = platform.nanoTime();
             kept = read.list();
             omsHasVersions = read.hasVersions();
             comparedNumber = NONE;

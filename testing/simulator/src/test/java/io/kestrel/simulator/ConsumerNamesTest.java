@@ -81,6 +81,24 @@ class ConsumerNamesTest {
     }
 
     @Test
+    void aRebootedBusTakesChangesThoughOrderManagementIsFarAway() throws IOException {
+        SetUpNodes nodes = new SetUpNodes(1).endHolds();
+        nodes.call(REGISTER);
+        for (Host bus : nodes.hosts("bus-1")) {
+            for (Host oms : nodes.hosts("oms-1")) {
+                nodes.world.network().delay(bus, oms, 150 * World.MILLIS);
+                nodes.world.network().delay(oms, bus, 150 * World.MILLIS);
+            }
+        }
+
+        nodes.rollbackOf("bus").run();
+        nodes.world.runFor(5 * World.SECONDS);
+
+        assertThat(nodes.call(RETIRE).error()).isEmpty();
+        assertThat(nodes.consumersAfter(DESCRIBE)).doesNotContain("risk");
+    }
+
+    @Test
     void noNumberIsUsedAgainWhenBothGroupsGoBack() throws IOException {
         SetUpNodes nodes = new SetUpNodes(1).endHolds();
         List<Runnable> rollbacks = List.of(nodes.rollbackOf("bus"), nodes.rollbackOf("oms-1"));
