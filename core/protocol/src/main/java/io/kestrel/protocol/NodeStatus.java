@@ -28,9 +28,9 @@ public record NodeStatus(
         List<Input> inputs,
         @Since(2) List<String> alarms,
         @Since(4) List<String> keepingUp) {
-    /** How a running node begins its refusal of an outside key. */
+    /** In the refusal of an outside key by a process that is running, but cut off. */
     public static final String CANNOT_TELL =
-            "this node hears no leader, so it cannot tell whether the key has been revoked";
+            "cannot tell whether the key has been revoked";
 
     /** The entry at {@code appliedIndex} is so much work that it is still being applied. */
     public static final long NO_DIGEST = 0;

@@ -20,7 +20,7 @@ import org.agrona.DirectBuffer;
 /** Keeps a session for each caller, checks its key, and passes its messages on in that key's own time. */
 final class Port implements Link.Listener {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
-    private static final String UNKNOWN = NodeStatus.CANNOT_TELL
+    private static final String UNKNOWN = "this node hears no leader, so it " + NodeStatus.CANNOT_TELL
             + ". Only status, restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
 
     interface Listener {

@@ -54,6 +54,11 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams, Li
             return role.equals("leader");
         }
 
+        /** Whether it runs, but hides its status from the key that asked. */
+        boolean doubtsKey() {
+            return note.contains(NodeStatus.CANNOT_TELL);
+        }
+
         /** Whether the node is doing its job: leading, following or serving. */
         public boolean isHealthy() {
             return leads()

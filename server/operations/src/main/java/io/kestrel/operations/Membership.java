@@ -237,7 +237,7 @@ public final class Membership {
 
     /** A node that has yet to join hears no leader, and so gives its status to no key from a file. */
     private static boolean answers(NodeState node) {
-        return node.replica() != null || node.note().contains(NodeStatus.CANNOT_TELL);
+        return node.replica() != null || node.doubtsKey();
     }
 
     /** A move stops the member's process, if that still runs on this machine at its old address. */
