@@ -29,8 +29,7 @@ public record NodeStatus(
         @Since(2) List<String> alarms,
         @Since(4) List<String> keepingUp) {
     /** In the refusal of an outside key by a process that is running, but cut off. */
-    public static final String CANNOT_TELL =
-            "cannot tell whether the key has been revoked";
+    public static final String CANNOT_TELL = "cannot tell whether the key has been revoked";
 
     /** The entry at {@code appliedIndex} is so much work that it is still being applied. */
     public static final long NO_DIGEST = 0;

@@ -50,8 +50,8 @@ final class LedgerGuard {
     /** Empty if the ledger offers no rows, as it is down or cannot read its database. One that refuses the key may have any. */
     private Optional<Audit> extent(ClusterStatus status, NodeConfig ledger, String stream) {
         if (status.node(ledger.name()).doubtsKey()) {
- throw new KestrelException(status.node(ledger.name()).summary());
-}
+            throw new KestrelException(status.node(ledger.name()).summary());
+        }
         try {
             return status.node(ledger.name()).role().equals("serving")
                     ? Optional.of(new LedgerClient(cluster.node(ledger.name())).extent(stream, ANSWER))
