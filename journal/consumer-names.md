@@ -11,7 +11,7 @@ so either list could be the newer, and they were merged by a bounded history of 
 2. It logs one `Adopt` with that list. A higher version wins whole. An equal one can only raise cursors, and a lower one does nothing.
 3. A new name's start is fixed by the `Adopt`, so no trim can pass it. The answer waits until that start is copied, as a commit's does.
 
-Cursors still move on the bus first. Both sides raise a cursor only within one registration.
+Cursors still move on the bus first. Both sides raise a cursor only within one registration. Those of a `publish` key's stream [are not copied](bug-r34-cursor-outlasts-a-guests-messages.md).
 
 | What goes back | Then |
 | --- | --- |

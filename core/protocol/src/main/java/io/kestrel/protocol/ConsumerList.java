@@ -55,6 +55,14 @@ public record ConsumerList(
             return new Name(stream, name);
         }
 
+        /**
+         * Whether {@code oms-1} keeps the cursor too. The cluster's own consumers send theirs again unasked. No sender refills a
+         * guest's stream, so the IDs that a bus has lost go to new messages, and a cursor must not outlast those that it covers.
+         */
+        public boolean isCursorCopied() {
+            return !BusCall.isReserved(name) && !BusCall.isGuestStream(stream);
+        }
+
         private Entry at(long id) {
             return new Entry(stream, name, id, bornMs, retired, registration, changedIn);
         }
@@ -97,7 +105,7 @@ public record ConsumerList(
     /** The first version, of a list that has none. */
     public ConsumerList first(long nowMs) {
         return new ConsumerList(entries.stream().filter(entry -> !entry.retired).toList(), nextVersion(nowMs), 0)
-                .withCursors(entry -> BusCall.isReserved(entry.name) ? AT_THE_TRIM : entry.committedId);
+                .withCursors(entry -> entry.isCursorCopied() ? entry.committedId : AT_THE_TRIM);
     }
 
     /** The time puts it above any versions that were lost, and that a backup may bring back. */

@@ -89,11 +89,11 @@ public final class BusMachine implements Machine {
         return adopted.version() > 0;
     }
 
-    /** The consumers, as order management is to keep them. The cluster's own send their cursors again unasked, and need none there. */
+    /** The consumers, as order management is to keep them. */
     public ConsumerList list() {
         ConsumerList all = withAllCursors();
         long none = hasAdopted() ? ConsumerList.AT_THE_TRIM : 0;
-        return all.withCursors(entry -> BusCall.isReserved(entry.name()) || rules < 4 ? none : entry.committedId());
+        return all.withCursors(entry -> entry.isCursorCopied() && rules >= 4 ? entry.committedId() : none);
     }
 
     private ConsumerList withAllCursors() {
@@ -113,7 +113,10 @@ public final class BusMachine implements Machine {
 
     /** Until it has adopted a list: what it must log to have all that order management's copy has. */
     public List<BusCall> missedUnderRules4(ConsumerList copy) {
-        List<BusCall> missed = lives.missed(list(), copy);
+        // Release 0.4.0 copied the cursors of guests' streams too.
+        ConsumerList usable = copy.withCursors(
+                entry -> BusCall.isGuestStream(entry.stream()) ? trimmedId(entry.stream()) : entry.committedId());
+        List<BusCall> missed = lives.missed(withAllCursors(), usable);
         return rules >= BusCall.Recall.RULES
                 ? missed
                 : missed.stream()
@@ -247,12 +250,12 @@ public final class BusMachine implements Machine {
             }
             Map<String, Long> consumers = consumersOf(entry.stream());
             long id = entry.committedId();
-            consumers.put(
-                    entry.name(),
-                    id == ConsumerList.AT_THE_TRIM
-                            ? outboxes.named(entry.stream()).trimmed().id()
-                            : id);
+            consumers.put(entry.name(), id == ConsumerList.AT_THE_TRIM ? trimmedId(entry.stream()) : id);
         }
+    }
+
+    private long trimmedId(String stream) {
+        return cursors.containsKey(stream) ? outboxes.named(stream).trimmed().id() : 0;
     }
 
     private void setAdopted(ConsumerList list) {

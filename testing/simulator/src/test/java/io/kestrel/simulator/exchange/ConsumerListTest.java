@@ -14,11 +14,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a bus's state machine makes of the lists of consumers that order management gives it. */
 class ConsumerListTest {
     private static final String STREAM = "trades-1";
+    private static final String GUESTS = "prices";
     private static final BusCall.Registration REGISTER = new BusCall.Register(STREAM, "risk");
     private static final BusCall.Registration RETIRE = new BusCall.Retire(STREAM, "risk");
 
@@ -176,23 +178,79 @@ class ConsumerListTest {
         KnownBug.expectFailure("R32", () -> assertThat(bus.cursors()).isEmpty());
     }
 
+    /** As after a rebuild or a restore. The publisher may be back before the list is, or after. */
+    @ParameterizedTest
+    @CsvSource({"4, 0", "4, 15", "5, 0", "5, 15"})
+    void anEmptyBusTakesNoCursorForAGuestsStream(int rules, int newMessages) {
+        Bus bus = new Bus(GUESTS).publish(newMessages);
+        bus.machine.startRules(rules, 0);
+
+        bus.catchUp(new Bus(rules, GUESTS).machine.list());
+
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 0));
+    }
+
+    /** As after a power cut or a forced admission. */
+    @ParameterizedTest
+    @CsvSource({"4, 4", "4, 5", "5, 5"})
+    void norDoesOneThatHasOtherMessagesInPlaceOfALostTail(int rules, int rulesInTheTail) {
+        Bus lost = new Bus(rules, GUESTS).publish(5);
+        assertThat(lost.commit(15, lost.describe().registrationOf("risk"))).isEmpty();
+        ConsumerList kept = rules == rulesInTheTail ? lost.machine.list() : lost.machine.list().first(1);
+        Bus bus = new Bus(rules, GUESTS).publish(7);
+        bus.machine.startRules(rulesInTheTail, 0);
+
+        bus.catchUp(kept);
+
+        assertThat(bus.cursors()).containsExactly(new Cursor("risk", 8));
+        assertThat(bus.machine.trimLimit(GUESTS)).isEqualTo(8);
+    }
+
+    @Test
+    void aLateCommitOfAGuestsLostMessagesDoesNotCoverTheNewOnes() {
+        Bus lost = new Bus(5, GUESTS);
+        Bus bus = new Bus(GUESTS).publish(15);
+        bus.machine.startRules(5, 0);
+        bus.catchUp(lost.machine.list());
+
+        String refusal = bus.commit(10, lost.describe().registrationOf("risk"));
+
+        KnownBug.expectFailure("R35", () -> assertThat(refusal).isNotEmpty());
+    }
+
     /** It has ten messages, of which risk has committed eight. */
     private static final class Bus {
-        private final MemoryOutbox trades = new MemoryOutbox();
-        BusMachine machine = new BusMachine(name -> trades);
+        private final MemoryOutbox outbox = new MemoryOutbox();
+        BusMachine machine = new BusMachine(name -> outbox);
+        private final String stream;
         private long timeMs = 1_000;
 
+        /** An empty one. */
+        Bus(String stream) {
+            this.stream = stream;
+        }
+
         Bus(int rules) {
+            this(rules, STREAM);
+        }
+
+        Bus(int rules, String stream) {
+            this(stream);
             machine.startRules(rules, 0);
             if (rules == 5) {
                 upgrade();
             }
-            change(REGISTER);
-            for (int id = 1; id <= 10; id++) {
-                trades.begin().u8(1);
-                trades.end();
-            }
+            change(new BusCall.Register(stream, "risk"));
+            publish(10);
             assertThat(commit(8, describe().registrationOf("risk"))).isEmpty();
+        }
+
+        Bus publish(int count) {
+            for (int message = 0; message < count; message++) {
+                outbox.begin().u8(1);
+                outbox.end();
+            }
+            return this;
         }
 
         Bus upgrade() {
@@ -209,8 +267,8 @@ class ConsumerListTest {
 
         void retireOthers(int count) {
             for (int other = 0; other < count; other++) {
-                change(new BusCall.Register(STREAM, "other-" + other));
-                change(new BusCall.Retire(STREAM, "other-" + other));
+                change(new BusCall.Register(stream, "other-" + other));
+                change(new BusCall.Retire(stream, "other-" + other));
             }
         }
 
@@ -225,14 +283,14 @@ class ConsumerListTest {
 
         void catchUp(ConsumerList list) {
             if (list.version() > 0) {
-                apply(new BusCall.Adopt(STREAM, list));
+                apply(new BusCall.Adopt(stream, list));
             } else {
                 machine.missedUnderRules4(list).forEach(this::apply);
             }
         }
 
         String commit(long id, long registration) {
-            return apply(new BusCall.Commit(STREAM, "risk", id, registration));
+            return apply(new BusCall.Commit(stream, "risk", id, registration));
         }
 
         String apply(BusCall call) {
@@ -246,13 +304,13 @@ class ConsumerListTest {
         }
 
         BusCall.Cursors describe() {
-            return BusCall.Cursors.CODEC.decode(machine.onQuery(BusCall.CODEC.encode(new BusCall.Describe(STREAM))));
+            return BusCall.Cursors.CODEC.decode(machine.onQuery(BusCall.CODEC.encode(new BusCall.Describe(stream))));
         }
 
         void restore() throws IOException {
             ByteBuffer bytes = ByteBuffer.allocate(1 << 16);
             assertThat(machine.image().writeTo(bytes)).isFalse();
-            machine = new BusMachine(name -> trades);
+            machine = new BusMachine(name -> outbox);
             machine.restore(new ByteArrayInputStream(bytes.array(), 0, bytes.position()));
         }
     }
