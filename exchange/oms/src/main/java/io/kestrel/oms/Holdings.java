@@ -6,6 +6,7 @@ import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import java.util.stream.IntStream;
 
 /** What each account has of each asset. Holdings are numbered from 1 and never removed. */
 final class Holdings {
@@ -32,6 +33,9 @@ final class Holdings {
 
     /** Its one word says whether each account's holdings are counted, which they are from the second rules on. */
     private final LongArray isCounted;
+
+    /** How many available balances are negative, which only an overflow makes them. It is not stored. */
+    private int overflowed;
 
     Holdings(Memory memory, Accounts accounts) {
         this.accounts = accounts;
@@ -148,7 +152,7 @@ final class Holdings {
         long address = pool.edit(holding);
         long available = getLong(address, AVAILABLE) + availableBy;
         long frozen = getLong(address, FROZEN) + frozenBy;
-        requireNotOverdrawn(holding, availableBy, available, frozen);
+        checkSigns(holding, availableBy, available, frozen);
         pool.putLong(address, AVAILABLE, available);
         pool.putLong(address, FROZEN, frozen);
         pool.addToDigest((available + holding) * 31 + frozen);
@@ -158,18 +162,33 @@ final class Holdings {
     void credit(int holding, long amount) {
         long address = pool.view(holding);
         long available = getLong(address, AVAILABLE) + amount;
-        requireNotOverdrawn(holding, amount, available, getLong(address, FROZEN));
+        checkSigns(holding, amount, available, getLong(address, FROZEN));
         pool.set(holding, AVAILABLE, available);
     }
 
     /**
      * No log can overdraw a holding, only a mistake in the rules. But some can make what is available overflow, and those must
-     * still replay, so a rise is not judged. See journal/postings.md.
+     * still replay, so that is only counted. See journal/postings.md.
      */
-    private void requireNotOverdrawn(int holding, long availableBy, long available, long frozen) {
+    private void checkSigns(int holding, long availableBy, long available, long frozen) {
+        long before = available - availableBy;
+        if ((before | available | frozen) >= 0) {
+            return;
+        }
         if ((available < 0 && availableBy < 0) || frozen < 0) {
             throw overdrawn(holding, available, frozen);
         }
+        overflowed += (available < 0 ? 1 : 0) - (before < 0 ? 1 : 0);
+    }
+
+    int overflowed() {
+        return overflowed;
+    }
+
+    void onRestored() {
+        overflowed = (int) IntStream.rangeClosed(1, count())
+                .filter(holding -> available(holding) < 0)
+                .count();
     }
 
     private IllegalStateException overdrawn(int holding, long available, long frozen) {

@@ -118,6 +118,10 @@ public final class OmsMachine implements Machine {
             alarms.add(strayResults() + " results or receipts have contradicted its orders and moved no funds; "
                     + "run kestrel halt and kestrel verify, and kestrel clear-alarm once the balances are right");
         }
+        if (hasOverflowedBalances()) {
+            alarms.add(state.holdings.overflowed() + " balances have overflowed, and read 2^64 units too low; "
+                    + "run kestrel halt, and withdraw the excess from each negative balance");
+        }
         if (hasUnseenRetirements()) {
             alarms.add(
                     "the instruments that kestrel instruments shows as retired take only cancels, because their ticks "
@@ -125,6 +129,10 @@ public final class OmsMachine implements Machine {
         }
         alarms.addAll(Occupancy.warnings(capacities()));
         return alarms;
+    }
+
+    public boolean hasOverflowedBalances() {
+        return state.holdings.overflowed() > 0;
     }
 
     public boolean hasUnseenRetirements() {

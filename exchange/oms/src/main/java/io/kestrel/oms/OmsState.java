@@ -53,6 +53,7 @@ final class OmsState {
 
     void restore(InputStream image) throws IOException {
         memory.restore(image);
+        holdings.onRestored();
         accounts.used.addAll(accounts.highestUsedAccount(), account -> accounts.slot(account) != Pool.NONE);
         assets.used.addAll(assets.limit(), assets::has);
         venue.listed.addAll(venue.highestInstrument(), instrument -> venue.matchingGroup(instrument) != 0);

@@ -9,6 +9,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Result;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -16,6 +17,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An overdraft stops a replica, so no log may lead to one. */
 class OverdraftTest {
@@ -40,8 +43,9 @@ class OverdraftTest {
     }
 
     /** In 0.4.0, {@code up} with an old file could raise a cap like this. */
-    @Test
-    void aBalanceThatOverflowsUnderTooHighCapsStopsNoReplica() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBalanceThatOverflowsUnderTooHighCapsRaisesAnAlarmAndStopsNoReplica(boolean restarts) {
         Exchange exchange = Exchange.underRules(4, 2, 1, 2);
         exchange.groups.forEach(oms -> oms.apply(new OmsChange.SetSupplyCap(Long.MAX_VALUE)));
         TradingDesk rich = new TradingDesk(exchange.groupOf(1), 1)
@@ -56,7 +60,17 @@ class OverdraftTest {
         exchange.drain();
 
         assertThat(rich.balance(0)).isEqualTo(new Balance(1, 0, Long.MIN_VALUE + 9, 0));
+        KnownBug.expectFailure("O24", () -> assertThat(rich.balance(0).available()).isPositive());
+        TestOms oms = exchange.groupOf(1);
+        assertThat(oms.machine.alarms()).singleElement().asString().contains("1 balances have overflowed");
+        if (restarts) {
+            for (boolean replaced = false; !replaced; ) {
+                replaced = oms.stepSnapshot(1 << 16);
+            }
+            assertThat(oms.machine.alarms()).hasSize(1);
+        }
         assertThat(rich.deposit(0, -10).balance(0)).isEqualTo(new Balance(1, 0, Long.MAX_VALUE, 0));
+        assertThat(oms.machine.alarms()).isEmpty();
     }
 
     /** After a loss, matching's books may have nothing to do with this group's orders. */

@@ -80,6 +80,7 @@ record NodeMetrics(Replica replica, Host host, Buffers buffers, Proposer propose
         }
         out.add(Metric.STRAY_RESULTS, oms.strayResults());
         out.add(Metric.ALARM, "stray_results", oms.strayResults() > 0);
+        out.add(Metric.ALARM, "balance_overflowed", oms.hasOverflowedBalances());
         out.add(Metric.ALARM, "retired_listings", oms.hasUnseenRetirements());
         out.add(Metric.SKIPPED_ITEMS, oms.skippedItems());
         out.add(Metric.VENUE_PRESSURE, "0", oms.pressure(0).ordinal());

@@ -4,6 +4,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.lab.check.BrokenPromiseException;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,7 @@ final class FundsCheck {
 
     /** Takes each group's pages of totals. */
     static String reconcile(List<List<OmsReply.AssetTotal>> totals) {
+        requireSuppliesFit(totals);
         Map<Integer, Long> surplus = new TreeMap<>();
         for (int group = 1; group <= totals.size(); group++) {
             Map<Integer, Long> overFrozen = new TreeMap<>();
@@ -57,6 +59,20 @@ final class FundsCheck {
                 Locale.ROOT,
                 "funds: %,d assets add up to their deposits, and exactly the open orders' funds are frozen",
                 surplus.size());
+    }
+
+    /** The other sums wrap as balances do, so they would agree with deposits that had wrapped too. */
+    private static void requireSuppliesFit(List<List<OmsReply.AssetTotal>> totals) {
+        Map<Integer, BigInteger> supplies = new TreeMap<>();
+        totals.stream()
+                .flatMap(List::stream)
+                .forEach(total -> supplies.merge(total.asset(), BigInteger.valueOf(total.deposited()), BigInteger::add));
+        supplies.forEach((asset, supply) -> {
+            if (supply.bitLength() >= Long.SIZE) {
+                throw new BrokenPromiseException("asset " + asset + " has " + supply
+                        + " units deposited, which no balance can hold; withdraw the excess over " + Long.MAX_VALUE);
+            }
+        });
     }
 
     private static List<OmsReply.AssetTotal> totals(OmsClient group) {

@@ -17,6 +17,21 @@ class FundsCheckTest {
     }
 
     @Test
+    void catchesABalanceThatHasOverflowedEvenIfItIsPositiveAgain() {
+        long most = Long.MAX_VALUE;
+        assertThatThrownBy(() -> FundsCheck.reconcile(List.of(group(most, Long.MIN_VALUE + 9), group(10, 0))))
+                .hasMessageContaining("asset 7 has 9223372036854775817 units deposited");
+        assertThatThrownBy(() -> FundsCheck.reconcile(List.of(group(most, 8), group(most, 0), group(10, 0))))
+                .hasMessageContaining("asset 7 has 18446744073709551624 units deposited");
+        assertThat(FundsCheck.reconcile(List.of(group(most, most), group(10, 0), group(-10, 0))))
+                .contains("1 assets add up");
+    }
+
+    private static List<AssetTotal> group(long deposited, long available) {
+        return List.of(new AssetTotal(7, deposited, available, 0, 0));
+    }
+
+    @Test
     void catchesFundsThatAppearOrStayFrozen() {
         assertThatThrownBy(() -> FundsCheck.reconcile(List.of(List.of(new AssetTotal(7, 100, 81, 20, 20)))))
                 .hasMessageContaining("asset 7 differs by 1 between what accounts hold");
