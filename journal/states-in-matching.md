@@ -26,6 +26,11 @@ are open, and it has not reported success.
 in every new cluster, and make every upgrade write to the orders streams, which a restore counts as lost data. Instead `setup` gives a
 new group its admission, and matching repeats a state to any group whose order it has had to bar.
 
+**A cost that we had not foreseen.** Directives and notices take IDs in the orders and receipts streams. So a survivor of order management that
+lacks only a halt, or a cancel-on-disconnect logon to an account with an older order, is now refused a forced admission, and only a restore is left.
+A model that tested the recovery guide found both, with `orders-1-1: IDs 2 to 2, which matching-1 has received`; a stopped account and plain logons were still admitted.
+The refusal stays: matching has acted on the directive, and the survivor would give its ID to an order. The guide was wrong, and now says so.
+
 **For later states.** `Matcher.enter` is the one place that asks `BookStates`. A change that matching makes by itself needs only a
 sequence and the same notice, which reaches `TradingStates.onNotice` in every group that matching has heard from. A pull's results
 follow a `Notice.Pulled` that gives their sequence.

@@ -60,7 +60,8 @@ class OverdraftTest {
         exchange.drain();
 
         assertThat(rich.balance(0)).isEqualTo(new Balance(1, 0, Long.MIN_VALUE + 9, 0));
-        KnownBug.expectFailure("O24", () -> assertThat(rich.balance(0).available()).isPositive());
+        KnownBug.expectFailure(
+                "O24", () -> assertThat(rich.balance(0).available()).isPositive());
         TestOms oms = exchange.groupOf(1);
         assertThat(oms.machine.alarms()).singleElement().asString().contains("1 balances have overflowed");
         if (restarts) {

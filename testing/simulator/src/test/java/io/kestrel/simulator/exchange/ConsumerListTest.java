@@ -196,7 +196,9 @@ class ConsumerListTest {
     void norDoesOneThatHasOtherMessagesInPlaceOfALostTail(int rules, int rulesInTheTail) {
         Bus lost = new Bus(rules, GUESTS).publish(5);
         assertThat(lost.commit(15, lost.describe().registrationOf("risk"))).isEmpty();
-        ConsumerList kept = rules == rulesInTheTail ? lost.machine.list() : lost.machine.list().first(1);
+        ConsumerList kept = rules == rulesInTheTail
+                ? lost.machine.list()
+                : lost.machine.list().first(1);
         Bus bus = new Bus(rules, GUESTS).publish(7);
         bus.machine.startRules(rulesInTheTail, 0);
 
