@@ -127,6 +127,21 @@ class RecoveredSessionsTest {
             assertThat(resume(carol + 3, 20, 0).outcome).isEqualTo(Outcome.FENCED);
         }
 
+        @Test
+        void theLastHolderReturnsAndAStreamIdAloneOustsNobody() {
+            long carol = 3L << Submission.ATTEMPT_BITS;
+            login(ANN + 1, TAKE_OVER);
+            long annsId = oms.venue().lastReportId();
+            oms.machine.startGeneration(2);
+            oms.leapReportsTo(Generations.start(2));
+
+            assertThat(resume(ANN + 2, annsId).session).isEqualTo(2);
+            assertThat(resume(ANN + 3, oms.venue().lastReportId()).session).isEqualTo(3);
+            assertThat(resume(carol + 2, annsId + 5).outcome).isEqualTo(Outcome.FENCED);
+            login(ANN + 5, TAKE_OVER);
+            assertThat(resume(carol + 3, annsId + 20).outcome).isEqualTo(Outcome.FENCED);
+        }
+
         /** One that has caught up holds the ID of its last report, which may be from before its own login. */
         @Test
         void aHigherStreamIdShowsNoTakeOver() {

@@ -100,7 +100,7 @@ public class SlowLinksTest {
         SlowLinks links = open(world, new Shape(3, groups[0], groups[1], groups[2], TUNING));
         Exchange exchange = links.exchange();
         links.draw();
-        TradeWaits.keepTrading(exchange, SETTLING_NS);
+        TradeWaits.keepTrading(exchange, SECONDS);
         requirePromptTrades(links);
 
         Host leader = exchange.awaitLeader(world.pick(exchange.groups())).host();
