@@ -47,7 +47,7 @@ Three of the first failures were the test's own:
 - With the usual random requests, trades waited 67 ms with no delay at all. Gateways slow an account whose requests do nothing. The test now sends only new orders.
 - The simulated ledger commits only once its last commit is answered, which added its round trip. The test now times its reading.
 - A round trip that jumps to over 0.4 s starts with a silence, which causes handovers as a cut would. In one seed of 100 a gateway's last move came 2 s
-  later and cost one more round trip. Timing now starts 3 s after random delays begin, as it does after a failover, and not 1 s.
+  later and cost one more round trip. Timing was moved from 1 s to 3 s after random delays begin, and [a review](replaced-tests.md) put it back.
 
 **What is left.** A stream has 2 MiB under way, and results that wait for receipts count against that. So a delay also limits the
 rate, as it does on any link: by arithmetic, to about 800,000 results a second at 100 ms. Nothing delays the links to Kafka's brokers.

@@ -1,0 +1,53 @@
+# Tests that were replaced or changed after 0.4.0
+
+Checked by a model that wrote none of the changes, from 5eb6bcf5 through **72c64f26**. It compared the lists of test methods by script,
+and read the diffs of existing tests, checkers, planted bugs, models and audit files. Verdicts are from reading unless a run is named.
+At 9ac5f077 the runner discovered every test method in the sources, but for those of the two manual classes and five in `RunnerTest`,
+which has manual samples.
+
+## Loosened, and restored
+
+| Test | What had gone | Now |
+| --- | --- | --- |
+| `SlowLinksTest` | Timing began 3 s after the delays, not 1 s, once seed 78 had failed | 1 s again. Its 40 seeds were run and pass |
+| `SessionsTest`, O12 | Four passing assertions about rules 4 went with an expected failure | In `RecoveredSessionsTest`, run and passing |
+
+Seed 78 now draws other delays, so its failure was not reproduced, and its pass proves nothing. Instead 32 seeds whose delays add up to
+550 ms or more were timed from 1 s, 28 of them for a whole 12 s. None broke the bound to the traders, and no gateway moved after the first 3 s.
+So no lasting fault showed. One late move can still cost a round trip more than the bound, and the product was not changed for that.
+
+## Looser, and not restored
+
+| Test | What is no longer shown |
+| --- | --- |
+| `KafkaLostTailTest`, K1 | An offset that a leader had seen resumed at exactly ID 200. Now it is 100 to 200, since `Sighting` is gone: repeats, never a skip |
+| `KafkaLostOffsetsTest`, K19 | 0.4.0 mended a lost reset by Kafka's tools if a leader had seen it. Now any such reset outlives a power cut if offsets are synced, and none does otherwise, which raises an alarm |
+| `KafkaClusterTest` | `status` had a new consumer at once. Now the test waits for it |
+| `MaintenanceTest`, `RepairTest` | That the chosen node still leads a moment later, which raced with elections. They do show that it won |
+| R33's script | `ConsumerNamesTest` has its faults, but in the simulator and without the final commit |
+| `RandomSeedsTest` | 30% of the seeds now also halt or lose a group, in place of their former workload |
+| `GreedyCaller` | Its condition is always 1, so most of its retirements are probably refused as overtaken |
+| Tests that use `load` | It takes its accounts over again, so a reconnect that is wrongly refused as superseded no longer ends it |
+| Real nodes in the suite | They run without the optimising compiler, except in `LoadTest` and `OrderPathTest` |
+
+## As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| S15, M18 | Steps and assertions are unchanged |
+| K12, K14, K15, K16, K20, L18, O4, O23, P22, T2, and K1's repair | The expected failure is now an assertion. K12's copier has a transactional ID of its own, so one with the publisher's is not tested |
+| O1, O12, `BackupTest`, `MonitoringTest`, `RecoveredReadersTest` | The old step is refused, and the refusal is asserted |
+| R27, M30 | A real restore, and the real broadcast beside each call of the copy |
+| N1 and N2's script, R32, O7 | `ConsumerListTest` and `DatedKeysTest` have the cases, with 100 retirements for 32 |
+| `LongFetchTest` | It raced its own precondition. The disk sticks earlier, and the precondition is asserted |
+| `OldReleaseRefusedTest`, `SteadyTrading`, `HaltBesideALostGroupTest` | Each waits for a state that it raced with |
+| `UpgradeTest`, `DrillTest`, `PostgresTest`, the rest of `KafkaHazardTest` | Moved or split |
+| Planted bugs, model cases, the simulator's `Audit` | No bug or case is gone. Four bugs follow their source. The model's exemptions apply only under `ROLLS` |
+
+## Rightly gone with their mechanism
+
+| Tests | Instead |
+| --- | --- |
+| Rolling upgrades from 0.2.0 and 0.3.0 | Those peers are refused. The same steps run from 0.4.0, and the stopped upgrades keep the load and its checks on both buses |
+| Link version 1, also in the audit | Its refusal is tested |
+| `RecentSettingsTest`, `LossMarkerTest`, Kafka's topic of names, `--issued` | The code is deleted |
