@@ -1,7 +1,7 @@
 # O24: a balance overflowed in silence
 
-**Problem.** A fill that takes a balance past 2^63 - 1 leaves it negative. There was no alarm, and `verify` passed, because its sum of deposits wrapped just as
-the balances did. A model found it while it showed that [no log overdraws](postings.md#can-a-log-make-a-balance-negative). It needs supply caps that add up to
+**Problem.** A fill that takes a balance past 2^63 - 1 leaves it negative. There was no alarm.
+A model found it while it showed that [no log overdraws](postings.md#can-a-log-make-a-balance-negative). It needs supply caps that add up to
 too much, [as 0.4.0 could leave them](bug-m3-old-file-leaves-a-group-out.md), or a loss that undid one side of a fill.
 
 Only the last option was built.
@@ -16,9 +16,10 @@ Only the last option was built.
 
 The count is behind the branch that already looked for an overdraft, which now also tests the old balance's sign. Loading a snapshot reads each holding once more. Neither was timed.
 
-`verify` now adds up each asset's deposits exactly, and fails if they pass 2^63 - 1, even before a balance does. If they fit, balances that add up to more
-differ from them, unless by an exact multiple of 2^64.
+**A wrong guess.** The sums in `verify` wrap too, so we took it to pass, and 2ad3dfc4 added up the deposits exactly. That could never fire, and was taken out.
+Deposits pass 2^63 - 1 only if the caps do, and `PlacementCheck` fails on that first. If the deposits fit, balances that add up to more differ from them
+even in wrapped sums, unless by an exact multiple of 2^64. So `verify` already failed for both causes.
 
-**Tests.** The alarm's test in `OverdraftTest` and the overflow in `FundsCheckTest` were both seen to fail first.
+**Tests.** The alarm's test in `OverdraftTest` was seen to fail first. `PlacementCheckTest` and `FundsCheckTest` pin the two failures of `verify`.
 
 **Open.** The balance itself still reads 2^64 too low, which `OverdraftTest` expects to fail. One that passes 2^64 is positive again: the alarm then ends, and only `verify` fails.

@@ -17,6 +17,14 @@ class FundsCheckTest {
     }
 
     @Test
+    void catchesABalanceThatOverflowsThoughTheDepositsFit() {
+        AssetTotal wrapped = new AssetTotal(7, Long.MAX_VALUE, Long.MIN_VALUE + 9, 0, 0);
+
+        assertThatThrownBy(() -> FundsCheck.reconcile(List.of(List.of(wrapped))))
+                .hasMessageContaining("asset 7 differs by 10 between what accounts hold");
+    }
+
+    @Test
     void catchesABalanceThatHasOverflowedEvenIfItIsPositiveAgain() {
         long most = Long.MAX_VALUE;
         assertThatThrownBy(() -> FundsCheck.reconcile(List.of(group(most, Long.MIN_VALUE + 9), group(10, 0))))
