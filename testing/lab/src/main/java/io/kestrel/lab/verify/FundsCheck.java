@@ -66,7 +66,8 @@ final class FundsCheck {
         Map<Integer, BigInteger> supplies = new TreeMap<>();
         totals.stream()
                 .flatMap(List::stream)
-                .forEach(total -> supplies.merge(total.asset(), BigInteger.valueOf(total.deposited()), BigInteger::add));
+                .forEach(
+                        total -> supplies.merge(total.asset(), BigInteger.valueOf(total.deposited()), BigInteger::add));
         supplies.forEach((asset, supply) -> {
             if (supply.bitLength() >= Long.SIZE) {
                 throw new BrokenPromiseException("asset " + asset + " has " + supply
