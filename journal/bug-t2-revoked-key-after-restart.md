@@ -34,6 +34,10 @@ A new leader also drops what was prepared by a key that its log revokes, which a
 **A bug from this fix.** A model that tested it ran `restore --key-file`. The ledgers refused the key, the restore took that for an empty record, and a revocation was forgotten.
 `restore` and `force-admission` now refuse the option (`RestorePlanTest.aCopyOfAStoredPlan...`). `restart` made the same mistake when it asked what a ledger alone holds, and now fails (`LostGroupTest`).
 
+**A new group vouched too early.** A model found this by reading, and the simulator showed it. A ledger was cut off from `oms-1`, a key was revoked, and a group was added.
+Until `setup` had copied the revocations, that group's empty list counted as current, so the ledger would have served the key. A later group's word now counts only once it has its supply cap,
+which `setup` gives it after the revocations. `FirstGroupTest.aGroupThatIsNotSetUp...` was seen to fail without that.
+
 **Status and metrics.** A process that could not tell still gave these to any key that it did not know to be revoked, since a good key needs them most when there is no leader.
 The two keys cannot be told apart there, so now both are refused, by replicas, gateways and ledgers alike. Commands that have the cluster's secret ask for a status with its key, so they still see an outage.
 The price is that Prometheus, under TLS, loses such a process's metrics; `KestrelNodeDown` and `KestrelNoLeader` fire without them. Any key still learns a replica's term, members and whether it leads, which clients need to find a leader.

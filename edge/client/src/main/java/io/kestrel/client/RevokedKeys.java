@@ -27,7 +27,11 @@ public final class RevokedKeys implements Caller.Answer {
     /** Those that share these keys, this one included. */
     private final List<RevokedKeys> lists;
 
+    /** Whether the group is known to have the revocations from before it was added. The first has them all. */
+    private boolean setUp;
+
     private volatile boolean known;
+    private volatile boolean vouches;
     private long askedNs;
     private volatile long knownNs;
     private int count;
@@ -47,6 +51,7 @@ public final class RevokedKeys implements Caller.Answer {
             Platform platform, List<Member> omsMembers, Key key, Set<Identity> revoked, List<RevokedKeys> lists) {
         this.platform = platform;
         this.lists = lists;
+        setUp = lists.isEmpty();
         lists.add(this);
         this.revoked = revoked;
         this.caller = new Caller(platform, omsMembers, key);
@@ -62,7 +67,7 @@ public final class RevokedKeys implements Caller.Answer {
     public boolean isCurrent() {
         long nowNs = platform.nanoTime();
         return known
-                && lists.stream().anyMatch(list -> list.known && nowNs - list.knownNs < Identity.REVOCATION_DELAY_NS);
+                && lists.stream().anyMatch(list -> list.vouches && nowNs - list.knownNs < Identity.REVOCATION_DELAY_NS);
     }
 
     /** Traders' keys are not kept: order management checks those itself, at each logon. */
@@ -78,7 +83,11 @@ public final class RevokedKeys implements Caller.Answer {
         caller.poll(nowNs);
         if (nowNs - nextAskNs >= 0 && caller.unanswered() == 0) {
             nextAskNs = nowNs + EVERY_NS;
-            ask();
+            if (setUp) {
+                ask();
+            } else {
+                caller.call(true, OmsCall.CODEC.encode(new OmsCall.GetVenue()), this);
+            }
         }
         return false;
     }
@@ -89,7 +98,13 @@ public final class RevokedKeys implements Caller.Answer {
 
     @Override
     public void onReply(DirectBuffer body) {
-        if (!(OmsReply.CODEC.decode(body) instanceof OmsReply.Revocations page)) {
+        OmsReply reply = OmsReply.CODEC.decode(body);
+        if (reply instanceof OmsReply.Venue venue) {
+            // Setup gives a group its cap only after the revocations.
+            setUp = venue.supplyCap() > 0;
+            ask();
+        }
+        if (!(reply instanceof OmsReply.Revocations page)) {
             return;
         }
         List<Identity> keys = page.keys();
@@ -106,6 +121,7 @@ public final class RevokedKeys implements Caller.Answer {
             ask();
         } else {
             knownNs = askedNs;
+            vouches = setUp;
             known = true;
         }
     }
