@@ -16,7 +16,7 @@ final class ConsumerTables implements AutoCloseable {
     }
 
     Registrar registrar(String stream, SenderLog log) {
-        return new Registrar(stream, log, cache, consumers);
+        return new Registrar(stream, log, cache, old, consumers);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.kafka.common.KafkaException;
@@ -22,6 +23,9 @@ final class NameCache {
     private static final String NAMES = ".names" + Table.RISING;
 
     private static final String QUESTION = ".question.";
+
+    /** The {@linkplain OldNames#stamp stamp} of the old table whose names the copy has. */
+    private static final String TAKEN = ".taken";
 
     private static final byte[] UNANSWERED = {1};
 
@@ -45,13 +49,26 @@ final class NameCache {
 
     /** Until the sender has rules 5, the names are those of the old table, with any that it has lost since they were logged. */
     Registry readOrOld(Registry logged) {
-        return read(logged.stream()).orElseGet(() -> old.read(logged));
+        return read(logged.stream())
+                .filter(cached -> !oldTableHasChanged(logged.stream()))
+                .orElseGet(() -> old.read(logged));
     }
 
-    /** See {@link OldNames#closeForGood}. */
-    Registry takeOverOldTable(Registry logged) {
-        old.closeForGood();
-        return old.read(logged);
+    /** Whether an earlier release has used its table since that was taken over, as when an upgrade is given up. */
+    boolean oldTableHasChanged(String stream) {
+        return isOvertaken(stream, old.stamp(stream));
+    }
+
+    /** The same, as of this stamp. */
+    boolean isOvertaken(String stream, OptionalLong stamp) {
+        return stamp.isPresent() && taken(stream).orElse(stamp.getAsLong()) != stamp.getAsLong();
+    }
+
+    /** Comes after the copy has the names of the table that had this stamp. */
+    void markTaken(String stream, OptionalLong stamp) {
+        if (stamp.isPresent() && !stamp.equals(taken(stream))) {
+            table.put(stream, TAKEN, Table.rowOf(stamp.getAsLong()));
+        }
     }
 
     void write(Registry registry) {
@@ -90,6 +107,10 @@ final class NameCache {
     /** One who has missed its answer asks again. */
     void forgetAnswers(String stream) {
         questions(stream, true).forEach(question -> table.put(stream, question, null));
+    }
+
+    private OptionalLong taken(String stream) {
+        return Table.idIn(table.of(stream).get(TAKEN));
     }
 
     /** Consumers write to this table too, and a row of theirs must not stop a node. */

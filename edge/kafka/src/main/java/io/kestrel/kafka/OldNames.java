@@ -3,6 +3,7 @@ package io.kestrel.kafka;
 import io.kestrel.stream.Registry;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -48,6 +49,15 @@ final class OldNames implements AutoCloseable {
         }
         long deletedId = Table.idIn(kept.get(DELETING)).orElse(0);
         return new Registry(stream, logged.version(), List.copyOf(all.values()), false, deletedId, List.of());
+    }
+
+    /** Changes with every write to the table, and is empty if there is none. The names tell it from a new one of the same length. */
+    OptionalLong stamp(String stream) {
+        if (!exists()) {
+            return OptionalLong.empty();
+        }
+        long hash = String.join("/", names.of(stream).keySet()).hashCode();
+        return OptionalLong.of((hash << Integer.SIZE) + names.endOffset());
     }
 
     /** Returns once the table refuses every write, so that no earlier release's command can seem to succeed. */

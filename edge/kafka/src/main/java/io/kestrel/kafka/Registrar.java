@@ -4,7 +4,10 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.stream.Registry;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -21,12 +24,14 @@ final class Registrar {
     private final String stream;
     private final SenderLog log;
     private final NameCache cache;
+    private final OldNames old;
     private final Consumers consumers;
 
-    Registrar(String stream, SenderLog log, NameCache cache, Consumers consumers) {
+    Registrar(String stream, SenderLog log, NameCache cache, OldNames old, Consumers consumers) {
         this.stream = stream;
         this.log = log;
         this.cache = cache;
+        this.old = old;
         this.consumers = consumers;
     }
 
@@ -34,18 +39,23 @@ final class Registrar {
     Registry current() {
         Optional<Registry> cached = cache.readLatest(stream);
         Registry logged = log.read(stream);
-        if (cached.isPresent() && cached.get().version() > logged.version()) {
-            // A restore or a forced admission has taken the log back.
-            return replace(logged, cached.get());
-        }
         if (!logged.owned()) {
-            Registry old = cache.takeOverOldTable(logged);
-            return change(logged, old.names(), old.deletedId(), List.of());
+            old.closeForGood();
         }
-        if (!cached.equals(Optional.of(logged))) {
+        OptionalLong stamp = old.stamp(stream);
+        // The copy is newer if a restore or a forced admission has taken the log back.
+        Registry newest =
+                cached.filter(copy -> copy.version() > logged.version()).orElse(logged);
+        if (!newest.owned() || cache.isOvertaken(stream, stamp)) {
+            old.closeForGood();
+            newest = replace(logged, withOldNames(logged, newest));
+        } else if (!newest.equals(logged)) {
+            replace(logged, newest);
+        } else if (!cached.equals(Optional.of(logged))) {
             cache.write(logged);
         }
-        return logged;
+        cache.markTaken(stream, stamp);
+        return newest;
     }
 
     /** Raises the version alone, which ends any change that its caller has given up on. */
@@ -64,8 +74,9 @@ final class Registrar {
         boolean spent = seen.spentNames().size() >= MOST_SPENT_NAMES
                 || seen.spentNames().contains(consumer)
                 || consumers.hasTraceOf(stream, consumer);
+        long startId = firstStartId(seen);
         // An order-management group commits without looking for a number, and its position never goes back.
-        return enter(seen, consumer, firstStartId(seen), spent && !consumer.matches("oms-[0-9]+"));
+        return enter(seen, consumer, startId, startId, spent && !consumer.matches("oms-[0-9]+"));
     }
 
     Registry setJavaClientOnly(String consumer, boolean only) {
@@ -91,7 +102,7 @@ final class Registrar {
                     consumer + " cannot be taken back to ID " + afterId + ": it has committed through " + committedId
                             + ", and Kafka keeps " + stream + " after " + firstId);
         }
-        return enter(seen, consumer, afterId, true);
+        return enter(seen, consumer, firstId, afterId, true);
     }
 
     /** Does nothing if that registration has already ended. */
@@ -115,16 +126,35 @@ final class Registrar {
         return change(seen, seen.names(), Math.max(seen.deletedId(), throughId), seen.spentNames());
     }
 
+    /** Whichever has been in charge decides for the names that it knows, and the other only adds to them. */
+    private Registry withOldNames(Registry logged, Registry newest) {
+        Registry table = old.read(logged);
+        Map<String, Registry.Name> names = new TreeMap<>();
+        table.names().forEach(name -> names.put(name.consumer(), name));
+        if (logged.owned()) {
+            newest.spentNames().forEach(names::remove);
+            newest.names().forEach(name -> names.put(name.consumer(), name));
+        } else if (newest.owned()) {
+            // One of version 0 came from the table, and so has been retired if that lacks it.
+            newest.names().stream()
+                    .filter(name -> name.version() != 0)
+                    .forEach(name -> names.putIfAbsent(name.consumer(), name));
+        }
+        long deletedId = Math.max(table.deletedId(), newest.deletedId());
+        return new Registry(
+                stream, nextVersion(newest), List.copyOf(names.values()), true, deletedId, newest.spentNames());
+    }
+
     private long firstStartId(Registry seen) {
         return Math.max(seen.deletedId(), consumers.idBeforeTopic(stream));
     }
 
-    private Registry enter(Registry seen, String consumer, long startId, boolean numbered) {
+    private Registry enter(Registry seen, String consumer, long startId, long id, boolean numbered) {
         long version = nextVersion(seen);
         var name = new Registry.Name(
                 consumer,
                 startId,
-                startId,
+                id,
                 version,
                 numbered ? version : 0,
                 seen.find(consumer).filter(Registry.Name::javaClientOnly).isPresent());

@@ -54,6 +54,11 @@ final class Table implements AutoCloseable {
         return own;
     }
 
+    /** Where the table ended at the last {@link #of}. */
+    long endOffset() {
+        return nextOffset;
+    }
+
     /** Null deletes. A copy of this write can land at any later time. Kafka's own producer would have a broker create a missing topic. */
     void put(String stream, String consumer, byte @Nullable [] value) {
         if (writing == null) {

@@ -122,7 +122,10 @@ final class TopicKeeper implements AutoCloseable {
             return tables.cache.readOrOld(logged);
         }
         List<String> questions = tables.cache.questions(stream, false);
-        if (!known || !questions.isEmpty() || !tables.cache.read(stream).equals(Optional.of(logged))) {
+        if (!known
+                || !questions.isEmpty()
+                || tables.cache.oldTableHasChanged(stream)
+                || !tables.cache.read(stream).equals(Optional.of(logged))) {
             logged = tables.registrar(stream, session).current();
             asked = session;
             questions.forEach(question -> tables.cache.answer(question, logged));

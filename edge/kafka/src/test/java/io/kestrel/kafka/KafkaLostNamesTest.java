@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Registry;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +69,20 @@ class KafkaLostNamesTest extends LoneBrokerScenario {
                 assertThat(risk.poll(TIMEOUT).get(0).id()).isEqualTo(1);
             }
         }
+    }
+
+    @Test
+    void aNameOutlivesTheLogAndKafkaBothGoingBack() throws IOException {
+        register("fast");
+        Registry backedUp = log.registry;
+        copyConsumers();
+        register("risk");
+
+        putBackConsumers();
+        log.registry = backedUp;
+
+        List<BusCall.Cursor> seen = firstLookOf(1);
+        KnownBug.expectFailure("K22", () -> assertThat(seen).contains(new BusCall.Cursor("risk", 0)));
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.kestrel.client.Chain;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.client.StreamReader;
 import io.kestrel.stream.Bookmarks;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,21 @@ class KafkaLostTailTest extends LoneBrokerScenario {
 
         assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(100);
         assertThat(cursorOf("risk")).isEqualTo(100);
+    }
+
+    @Test
+    void anOffsetStandsForNoLaterIdIfTheSenderIsRestoredAsTheTailIsLost() throws IOException {
+        register("risk");
+        long endOffset = publishATailWithSixFences();
+        loseThatTail();
+
+        try (var restored = new Leader(settings, STREAM, HISTORY, 2, 1, new GroupLog())) {
+            publish(restored.fence(), 400);
+        }
+        commitOffset("risk", endOffset);
+
+        long resumedAfter = idBeforeFirstRecordOf("risk");
+        KnownBug.expectFailure("K23", () -> assertThat(resumedAfter).isLessThanOrEqualTo(200));
     }
 
     @Test

@@ -154,6 +154,18 @@ class KafkaNamesTest extends KafkaScenario {
     }
 
     @Test
+    void kafkasOwnToolsTakeACursorBackBeyondOurReset() {
+        publishAndStop(1, 100);
+        register("risk");
+        commit("risk", 80);
+        bus.reset(STREAM, "risk", 50, TIMEOUT);
+
+        commitOffset("risk", offsetOfId(21));
+
+        assertThat(cursorOf("risk")).isEqualTo(20);
+    }
+
+    @Test
     void theOldTablesNamesKeepTheirGroupsAndNoEarlierReleaseChangesThemAfterwards() {
         TopicPartition table = settings.oldNames();
         log.ownsNames = false;

@@ -153,7 +153,8 @@ public final class BusRepair {
         }
         String old = kafka.topicOf(stream, TIMEOUT);
         report.accept(stream + " goes on in the topic " + kafka.moveOn(stream, trimmedId, TIMEOUT)
-                + ". Move its stock consumers there, and then delete " + old);
+                + ". Move its stock consumers there. Keep " + old
+                + " until nobody needs its messages, which only a stock consumer can read now");
         // Whatever keeps the first message back is named next.
         Await.until(
                 TIMEOUT,

@@ -1,0 +1,148 @@
+package io.kestrel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.kestrel.protocol.BusCall;
+import io.kestrel.stream.Registry;
+import io.kestrel.testkit.KnownBug;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release 0.4.0's table of names is used again after an upgrade, or is lost. */
+@ExtendWith(KafkaScenario.SharedBrokers.class)
+class KafkaOldNamesTest extends KafkaScenario {
+    private final String table = settings.oldNames().topic();
+
+    KafkaOldNamesTest() {
+        super(SharedBrokers.kafka);
+    }
+
+    @BeforeEach
+    void createOldTable() {
+        Brokers.await(admin.createTopics(List.of(new NewTopic(table, 1, (short) 3)
+                        .configs(Map.of("cleanup.policy", "compact", "min.insync.replicas", "2"))))
+                .all());
+        List.of("kept", "retired", "reused").forEach(name -> writeOld(name, Table.rowOf(0)));
+        await(() -> cursors().size() == 3, () -> "the bus to list the new topic");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondUpgradeTakesTheNamesAsTheEarlierReleaseLeftThem(boolean closedByAnother) {
+        upgradeAndChangeNames();
+        goBackAndRegisterRisk();
+        writeOld("kept", null);
+        if (closedByAnother) {
+            set(table, "max.message.bytes", "1");
+            await(() -> tryOld("kept", null) instanceof RecordTooLargeException, () -> "the table to close");
+        }
+        List<BusCall.Cursor> meanwhile = cursors();
+
+        BusCall.Cursors taken = register("next");
+
+        assertThat(taken.consumers())
+                .map(BusCall.Cursor::consumer)
+                .containsExactly("added", "next", "retired", "reused", "risk");
+        assertThat(taken.holders()).isEmpty();
+        assertThat(cursors()).isEqualTo(taken.consumers());
+        assertThat(meanwhile).map(BusCall.Cursor::consumer).containsExactly("retired", "reused", "risk");
+        assertThat(tryOld("late", Table.rowOf(0))).isInstanceOf(RecordTooLargeException.class);
+    }
+
+    @Test
+    void aLogFromTheFirstUpgradeGainsWhatTheEarlierReleaseHasRegisteredSince() {
+        Registry backedUp = upgradeAndChangeNames();
+        goBackAndRegisterRisk();
+
+        log.registry = backedUp;
+
+        assertThat(register("next").consumers())
+                .map(BusCall.Cursor::consumer)
+                .containsExactly("added", "kept", "next", "reused", "risk");
+        assertThat(log.registry.find("reused")).isEqualTo(backedUp.find("reused"));
+    }
+
+    @Test
+    void aRunningLeaderTakesANameFromATableThatWasOpenedAgainAndClosesIt() {
+        upgradeAndChangeNames();
+        Leader leader = leader(1);
+        await(() -> !leader.consumers().isEmpty(), () -> "its first look");
+
+        set(table, "max.message.bytes", null);
+        writeOld("risk", Table.rowOf(0));
+
+        await(() -> log.registry.find("risk").isPresent(), () -> "the log to take the name");
+        assertThat(tryOld("late", Table.rowOf(0))).isInstanceOf(RecordTooLargeException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogFromBeforeTheUpgradeTakesKafkasCopyIfNoEarlierReleaseHasRunSince(boolean tableDeleted) {
+        Registry latest = upgradeAndChangeNames();
+        if (tableDeleted) {
+            deleteTable();
+        }
+
+        log.registry = Registry.unseen(STREAM);
+
+        assertThat(register("next").consumers())
+                .map(BusCall.Cursor::consumer)
+                .containsExactly("added", "kept", "next", "reused");
+        assertThat(log.registry.find("reused")).isEqualTo(latest.find("reused"));
+    }
+
+    @Test
+    void aNameFromTheMiddleOfAnUpgradeOutlivesTheTable() {
+        log.ownsNames = false;
+        try (Leader leader = leader(1)) {
+            await(() -> leader.consumers().size() == 3, () -> "its first look");
+        }
+        deleteTable();
+        log.ownsNames = true;
+
+        List<BusCall.Cursor> taken = register("next").consumers();
+
+        KnownBug.expectFailure(
+                "K21", () -> assertThat(taken).map(BusCall.Cursor::consumer).contains("kept"));
+    }
+
+    private Registry upgradeAndChangeNames() {
+        register("added");
+        retire("retired");
+        retire("reused");
+        register("reused");
+        return log.registry;
+    }
+
+    private void goBackAndRegisterRisk() {
+        log.registry = Registry.unseen(STREAM);
+        set(table, "max.message.bytes", null);
+        writeOld("risk", Table.rowOf(0));
+    }
+
+    private void deleteTable() {
+        Brokers.await(admin.deleteTopics(List.of(table)).all());
+        await(() -> !Brokers.await(admin.listTopics().names()).contains(table), () -> "the table to go");
+    }
+
+    private void writeOld(String name, byte @Nullable [] row) {
+        await(() -> tryOld(name, row) == null, () -> "the table to take " + name);
+    }
+
+    private @Nullable Throwable tryOld(String name, byte @Nullable [] row) {
+        try (var brokers = new Brokers(settings);
+                var probe = new Probe(brokers);
+                var names = new Table(brokers, settings.oldNames(), probe)) {
+            return catchThrowable(() -> names.put(STREAM, name, row));
+        }
+    }
+}
