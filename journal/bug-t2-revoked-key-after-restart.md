@@ -48,3 +48,6 @@ order-management group has a leader. Gateways and ledgers ask for the list twice
 other appends and answers, 1 byte.
 
 **Tests.** `OutsideKeysTest` in the simulator, and `SqliteTest` for the ledger.
+
+**Two bugs from hiding the status.** Commands took a process that refused their key for one that was down. `members --key-file` waited in vain for its joiner, and `restart --key-file` stopped
+a ledger without asking what it alone held. `MaintenanceTest` and `LostGroupTest` showed them. Both now tell a refusal from silence.

@@ -51,3 +51,6 @@ A ledger of 0.4.0 counts as before until it is upgraded. Both cases of `aServerT
 
 **Tests.** `PooledPostgresTest` runs the whole contract through PgBouncer, with two tests of its own.
 `PostgresTest.aRoleWithOnlyTheDocumentedRightsPostsAndSaysWhatItCannotDo` withdraws every catalog table. Only PostgreSQL 15 and PgBouncer 1.18 were tried, and no managed service.
+
+**A bug from this fix.** A model that tested it gave the URL `preferQueryMode=simple`, and no trade was posted: the driver then sends the arrays with no type. The statement now casts them.
+`PostgresTest.tradesArePostedWithTheDriversSimpleQueriesToo` failed before that.

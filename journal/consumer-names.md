@@ -39,3 +39,8 @@ The first list gave the cluster's own consumers cursor 0, and the bus listed the
 And a new cluster's first name got number 0, because the bus went by an answer from just before `oms-1` started its rules, as in R31.
 
 **Cost.** Registering and retiring fail while `oms-1` has no leader. A group of the bus has at most 4,096 consumers, so that its list fits in one call. An order's path is unchanged.
+
+## A bug from this design
+
+A model that tested it put 110 ms each way between a rebooted bus and `oms-1`, and the bus never took a commit again. It asks for the list every 200 ms until it has caught up, and counted
+from the question, so the next was always due before it used the answer. It now counts from the answer. `aRebootedBusTakesChangesThoughOrderManagementIsFarAway` failed before that.

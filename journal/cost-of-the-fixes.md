@@ -40,3 +40,20 @@ The same method, with f8c14fb.
 | Core-seconds that the host withheld | 9, 3, 19 | 9, 12, 10 |
 
 A trade was slower in the second pair, and the answer's p99.9 in the other two. No cost shows above the noise.
+
+## The fixes after 0.4.0
+
+0.4.0 and 72c64f26 ran in turn on an otherwise idle 32-core AMD EPYC virtual machine, at 300,000 orders/s over 40,000 connections. Each turn was
+`./kestrel bench --warm-up 10 --seconds 16`, which kills three leaders, and then the same for 15 s with `--fault none`. Each commit used its own generator, which differs only in how it reconnects.
+
+| | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| Processor seconds that the host withheld in the turn | 107, 1.4, 26 | 5.2, 6.4, 3.1 |
+| A trade's p50, ms | 9.5, 6.0, 6.9 | 6.4, 6.1, 6.6 |
+| A trade's p99 | 24.2, 14.7, 14.6 | 12.0, 12.8, 14.7 |
+| An answer's p99 | 25.1, 27.4, 18.0 | 18.3, 17.0, 19.1 |
+| The longest bus silence when leaders die | 33, 23, 37 | 32, 25, 26 |
+| The cluster's cores | 13.8, 13.8, 14.4 | 14.5, 14.3, 14.8 |
+| Of which the ledgers' | 1.2, 1.0, 1.3 | 1.2, 1.5, 1.5 |
+
+The waits are no longer. They are no gain either, since the host withheld more from 0.4.0. The cluster used about half a core more in each pair, some of it in the ledgers. That cause has not been found.
