@@ -14,6 +14,7 @@ from venue import EVERY, TRADED, UNLISTED
 RESEND_WINDOW = 64
 UNAFFORDABLE = 10**15
 MAX_UNANSWERED = 2000
+LOGON_SPREADS_S = 0.05
 PROTOCOLS = {"binary": wire.Connection, "websocket": websocket.Connection}
 INVALID = ({"quantity": UNAFFORDABLE}, {"quantity": 0}, {"price": 0}, {"instrument": UNLISTED})
 EXTREME = ({"buy": False, "price": 2**63 - 1}, {"buy": False, "price": 2**63 - 2, "quantity": 2**33},
@@ -63,8 +64,7 @@ class Trader(threading.Thread):
         self._repeat(self.record.requests[-RESEND_WINDOW:], "same")
         self.record.last_resends = self._collect(self.connection, RESEND_WINDOW, numbered=False)
 
-        successor = self._dial("binary")
-        successor.log_on(self.client ^ 1, 1, True, 0, 0)
+        successor = self._oust()
         self.connection.send_requests([Request(self.account, len(self.record.requests) + 1, "cancel_all", 1)])
         cause = "nothing"
         try:
@@ -77,8 +77,22 @@ class Trader(threading.Thread):
         self.connection.close()
 
         witness = self._dial("binary")
-        self.record.ousted = cause, witness.log_on(self.client ^ 1, 2, False, self.last_report, 0)[0]
+        self.record.ousted = cause, witness.log_on(self.client ^ 1, 3, False, self.last_report, 0)[0]
         witness.close()
+
+    def _oust(self) -> wire.Connection:
+        """A gateway that has yet to hear of the latest logon refuses a take-over. It may do so once."""
+        successor = self._dial("binary")
+        try:
+            successor.log_on(self.client ^ 1, 1, True, 0, 0)
+        except Closed as closed:
+            if closed.cause != "unavailable":
+                raise
+            successor.close()
+            time.sleep(LOGON_SPREADS_S)
+            successor = self._dial("binary")
+            successor.log_on(self.client ^ 1, 2, True, 0, 0)
+        return successor
 
     def _dial(self, protocol):
         kind = PROTOCOLS[protocol]
