@@ -10,3 +10,7 @@ its copies with a tail that had gone on to read the closing. The three rows bore
 **Fix.** The audit prints its statements first, lets the streams drain as at a checkpoint, and then copies the ledgers. The comparison is unchanged, and now covers the closing.
 
 **Test.** The audit itself, which plants a ledger that lacks a change.
+
+**The same mistake on the built-in bus.** That fix missed the bus nodes' copies, which were read only at checkpoints. A model's run with `--cuts --seed 2` said that `bus-1-a`
+lacked change 332, a closing written after the last checkpoint. A statement asks for one only if a trade follows the last change, so earlier runs could pass.
+The audit now also reads from every node what its statements have added.

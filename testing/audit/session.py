@@ -115,8 +115,7 @@ class Session:
         for trader in self.traders:
             trader.settle()
         self._drain()
-        reads = self._read_everywhere(
-            lambda stream: [(self.record.read_through(stream) + 1, len(self.record.tails[stream]))])
+        reads = self._read_everywhere(self._unread)
         numbers = {trader.account: len(trader.record.requests) for trader in self.traders}
         self.record.checkpoints.append(
             Checkpoint(numbers, readers.balances(self.cluster), reads, len(self.record.transfers)))
@@ -144,6 +143,10 @@ class Session:
         self._consumer("register-consumer")
         self.record.trims.append(Trim(retired, seen, []))
 
+    def _unread(self, stream: str) -> list[tuple[int, int]]:
+        first, last = self.record.read_through(stream) + 1, len(self.record.tails[stream])
+        return [(first, last)] if first <= last else []
+
     def _read_everywhere(self, ranges):
         return in_parallel(lambda read: self.cluster.sync(*read), [
             (node, stream, *bounds) for stream in self.streams for bounds in ranges(stream)
@@ -159,6 +162,7 @@ class Session:
         record.statements = readers.statements(self.cluster, self.started)
         self.days.close_out()
         self._drain()  # A statement can add a closing to the changes.
+        record.checkpoints[-1].reads.extend(self._read_everywhere(self._unread))
         record.ledgers = readers.ledgers(self.cluster, record.layout)
         record.elections = self.cluster.elections()
         record.kafka = readers.kafka(self.cluster, self.options.kafka, self.streams)
