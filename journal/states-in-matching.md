@@ -24,7 +24,8 @@ are open, and it has not reported success.
 
 **No greeting.** A directive that asks for all states when a stream opens would fill a new group's cache. It would also take sequence 1
 in every new cluster, and make every upgrade write to the orders streams, which a restore counts as lost data. Instead `setup` gives a
-new group its admission, and matching repeats a state to any group whose order it has had to bar.
+new group its admission, and matching repeats a state to any group whose order it has had to bar. That left out a group which sends nothing, so
+matching's leader also [logs that it has met one](bug-o25-quiet-group-misses-a-state.md).
 
 **A cost that we had not foreseen.** Directives and notices take IDs in the orders and receipts streams. So a survivor of order management that
 lacks only a halt, or a cancel-on-disconnect logon to an account with an older order, is now refused a forced admission, and only a restore is left.

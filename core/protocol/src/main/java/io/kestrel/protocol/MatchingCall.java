@@ -12,4 +12,8 @@ public sealed interface MatchingCall {
         /** After this much silence, a group's cancel-on-disconnect orders are pulled. */
         public static final long LIMIT_MS = 15_000;
     }
+
+    /** This order-management group has called the leader, although its orders stream is empty. */
+    @Tag(123)
+    record Meet(int omsGroup) implements MatchingCall {}
 }

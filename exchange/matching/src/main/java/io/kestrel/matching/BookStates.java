@@ -6,6 +6,7 @@ import io.kestrel.protocol.TradingState;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Table;
+import java.util.stream.IntStream;
 
 /**
  * What each instrument may do. Instrument 0 stands for all of the group's, and the stricter state applies. A state's version is
@@ -28,7 +29,7 @@ final class BookStates {
     private static final int EASED_BY = 5;
     private static final int FIELDS = 6;
 
-    /** At most a row for each listed instrument. */
+    /** At most a row for each listed instrument. None is removed, so they are numbered from 1. */
     private final Table rows;
 
     private final LongArray restricted;
@@ -45,6 +46,17 @@ final class BookStates {
     /** Whether an order may neither trade nor rest. */
     boolean bars(int instrument) {
         return stateOf(0) != TradingState.OPEN || stateOf(instrument) != TradingState.OPEN;
+    }
+
+    boolean hasEverChanged() {
+        return rows.size() > 0;
+    }
+
+    /** The instruments whose last change came from another group. */
+    IntStream setByOthers(int omsGroup) {
+        return IntStream.rangeClosed(1, rows.size())
+                .filter(row -> rows.get(row, SET_BY) != omsGroup)
+                .map(row -> (int) rows.key1(row));
     }
 
     Notice.State describe(int instrument, long answers) {

@@ -55,6 +55,9 @@ public final class MatchingMachine implements Machine {
     private final ReceiptWriter receipts;
     private final BookStates states;
     private final Silences silences;
+    /** By order-management group, whether a {@link MatchingCall.Meet} has named it. */
+    private final LongArray met;
+
     private final Pull pull;
     private final Addresser addresser;
     private final Ticker ticker;
@@ -74,6 +77,7 @@ public final class MatchingMachine implements Machine {
         Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
         states = new BookStates(sinceRules5);
         silences = new Silences(sinceRules5);
+        met = sinceRules5.array(Addressees.MAX_GROUP + 1);
         sliceOrders = tuning.sliceOrders();
         queues = new Queues(memory, tuning, ruleBook);
         this.group = group;
@@ -144,6 +148,7 @@ public final class MatchingMachine implements Machine {
                 return;
             }
         }
+        catchUp(omsGroup);
         addresser.endBlock(lastSequence.get(0));
         silences.onBlock(omsGroup, decoder.hasProtected());
         if (!matcher.barred.isEmpty()) {
@@ -177,7 +182,22 @@ public final class MatchingMachine implements Machine {
     }
 
     private IntStream knownGroups() {
-        return IntStream.rangeClosed(1, Addressees.MAX_GROUP).filter(addresser::hasHeardFrom);
+        return IntStream.rangeClosed(1, Addressees.MAX_GROUP).filter(this::knows);
+    }
+
+    private boolean knows(int other) {
+        return addresser.hasHeardFrom(other) || met.get(other) != 0;
+    }
+
+    /** Whether a state has changed without this order-management group being told, so that the leader must log a {@link MatchingCall.Meet}. */
+    public boolean hasLeftOut(int other) {
+        return !knows(other) && states.hasEverChanged();
+    }
+
+    private void catchUp(int other) {
+        if (hasLeftOut(other)) {
+            states.setByOthers(other).forEach(instrument -> tell(other, states.describe(instrument, 0)));
+        }
     }
 
     private void tell(int receiver, Notice notice) {
@@ -241,6 +261,13 @@ public final class MatchingMachine implements Machine {
         if (Codec.isOfKind(body, MatchingCall.Silence.class)) {
             silences.add((MatchingCall.Silence) MatchingCall.CODEC.decode(body));
             beginPull(timeMs);
+            return new UnsafeBuffer(new byte[0]);
+        }
+        if (Codec.isOfKind(body, MatchingCall.Meet.class)) {
+            int other = ((MatchingCall.Meet) MatchingCall.CODEC.decode(body)).omsGroup();
+            entryTimeMs = timeMs;
+            catchUp(other);
+            met.set(other, 1);
             return new UnsafeBuffer(new byte[0]);
         }
         startRules(Rules.Start.CODEC.decode(body).version(), timeMs);

@@ -127,9 +127,9 @@ final class TradingStates {
         }
     }
 
-    /** Whether a group has been sent something, but nothing that has results. */
+    /** Whether a group has been sent nothing that has results, although it may have written receipts or notices. */
     boolean hasOnlyAsked(int group) {
-        return timesAsked.get(group) > 0 && timesAsked.get(group) == sentTo(group);
+        return venue.hasRules5() && timesAsked.get(group) == sentTo(group);
     }
 
     OmsReply.Matching describe(int group) {

@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.MatchingCall;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -112,6 +113,63 @@ class HaltsTest {
         assertThat(oms(1).venue().matching())
                 .hasSize(2)
                 .allMatch(group -> group.state() == TradingState.HALTED && group.version() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aGroupThatHasSentNothingLearnsOfAHaltAndOfLaterChanges(int instrument) {
+        assertThat(exchange.matcher(1).hasLeftOut(2)).isFalse();
+        set(1, instrument, TradingState.HALTED);
+        exchange.drain();
+
+        meet(2);
+        assertEverywhere(TradingState.HALTED);
+        assertThat(oms(2).machine.mayPassOver("results-1")).isTrue();
+
+        set(1, instrument, TradingState.OPEN);
+        exchange.drain();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void aNewGroupThatMissedAResumeDoesNotSpreadItsHalt() {
+        exchange = new Exchange(2, 2, 4, List.of(new Instrument(1, "A", "1", "1", 1)));
+        missResume(0);
+
+        meet(2);
+        for (TestOms oms : exchange.groups) {
+            oms.apply(new OmsChange.ListInstruments(List.of(new Instrument(2, "B", "1", "1", 2))));
+        }
+        exchange.drain();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void aGroupsFirstOrderBringsItTheStatesOfOtherInstruments() {
+        missResume(1);
+        desk(2).buy(3, 5, 1);
+        exchange.drain();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    /** The second group gets the halt as a new one does, for its admission alone. */
+    private void missResume(int instrument) {
+        set(1, instrument, TradingState.HALTED);
+        oms(2).apply(new OmsChange.SetTrading(instrument, TradingState.HALTED, true));
+        set(1, instrument, TradingState.OPEN);
+        drainFirstMatchingGroup();
+    }
+
+    private void meet(int group) {
+        assertThat(exchange.matcher(1).hasLeftOut(group)).isTrue();
+        exchange.matcher(1).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(group)), 1);
+        assertThat(exchange.matcher(1).hasLeftOut(group)).isFalse();
+        drainFirstMatchingGroup();
+    }
+
+    private void drainFirstMatchingGroup() {
+        exchange.groups.forEach(oms -> exchange.match(oms, 1, ALL));
+        exchange.groups.forEach(oms -> exchange.deliver("receipts-1-" + oms.group, oms, ALL));
     }
 
     /** The digits are order-management groups, and m is matching. */
