@@ -11,6 +11,7 @@ which has manual samples.
 | --- | --- | --- |
 | `SlowLinksTest` | Timing began 3 s after the delays, not 1 s, once seed 78 had failed | 1 s again. Its 40 seeds were run and pass |
 | `SessionsTest`, O12 | Four passing assertions about rules 4 went with an expected failure | In `RecoveredSessionsTest`, run and passing |
+| `RandomSeedsTest` | 30% of the seeds also halted or lost a group, in place of their former workload | Restored after this check: only 512 further seeds have that mix |
 
 Seed 78 now draws other delays, so its failure was not reproduced, and its pass proves nothing. Instead 32 seeds whose delays add up to
 550 ms or more were timed from 1 s, 28 of them for a whole 12 s. None broke the bound to the traders, and no gateway moved after the first 3 s.
@@ -25,7 +26,6 @@ So no lasting fault showed. One late move can still cost a round trip more than 
 | `KafkaClusterTest` | `status` had a new consumer at once. Now the test waits for it |
 | `MaintenanceTest`, `RepairTest` | That the chosen node still leads a moment later, which raced with elections. They do show that it won |
 | R33's script | `ConsumerNamesTest` has its faults, but in the simulator and without the final commit |
-| `RandomSeedsTest` | 30% of the seeds now also halt or lose a group, in place of their former workload |
 | `GreedyCaller` | Its condition is always 1, so most of its retirements are probably refused as overtaken |
 | Tests that use `load` | It takes its accounts over again, so a reconnect that is wrongly refused as superseded no longer ends it |
 | Real nodes in the suite | They run without the optimising compiler, except in `LoadTest` and `OrderPathTest` |

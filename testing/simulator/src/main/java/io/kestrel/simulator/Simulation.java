@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 
 /** One seed: open a random exchange, trade through random faults, heal, trade again and audit. */
 public final class Simulation {
+    /** The seeds up to here neither halt nor lose a group, so that they trade throughout. */
+    static final long LAST_PLAIN_SEED = 2_048;
+
     private static final int MOST_UNANSWERED = 200;
 
     /**
@@ -52,12 +55,12 @@ public final class Simulation {
         World world = exchange.world();
         world.trace().event("exchange", "* " + exchange.shape());
         // By the seed's number, so that any few dozen seeds have each.
-        boolean losesGroup = seed % 15 == 7;
+        boolean losesGroup = seed > LAST_PLAIN_SEED && seed % 15 == 7;
         if (losesGroup) {
             exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
         }
         exchange.open();
-        Optional<Halts> halts = seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
+        Optional<Halts> halts = seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {

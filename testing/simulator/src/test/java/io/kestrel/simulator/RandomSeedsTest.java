@@ -23,6 +23,13 @@ class RandomSeedsTest {
     }
 
     @Test
+    void soDoSeedsThatHaltOrLoseAGroup() {
+        Batch batch = new Batch(Simulation.LAST_PLAIN_SEED + 1, SEEDS / 4, 5).run(CORES, verdict -> {});
+
+        assertThat(batch.failures().stream().map(Batch::describe)).isEmpty();
+    }
+
+    @Test
     void aSeedAlwaysGivesTheSameHistoryWhoeverWatches() {
         Map<Long, Long> hashes = new HashMap<>();
         new Batch(1, 40, 40).run(CORES, verdict -> hashes.put(verdict.seed(), verdict.hash()));
