@@ -1,6 +1,6 @@
 # L30: a backup succeeded although a silent ledger might have had rows that it lacked
 
-Found by a model that read the fix of [L10](bug-l10-day-changes-with-a-ledger-away.md).
+Found by a model that read the fix of [L10](bug-l10-day-changes-after-restore.md).
 
 **How it showed.** After a restore that lost data, `backup` exited 0 without a word while one of two ledgers could not be read.
 
