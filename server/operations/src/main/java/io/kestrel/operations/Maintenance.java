@@ -91,17 +91,30 @@ public final class Maintenance {
             progress.accept(to + " already leads " + group);
             return;
         }
-        cluster.node(old.name()).control(call -> new NodeMessage.TransferLeadership(call, to), CALL);
-        NodeState successor = Await.value(
-                        HANDOVER,
-                        () -> cluster.status()
-                                .leader(group)
-                                .filter(leader -> to.isEmpty()
-                                        ? !leader.name().equals(old.name())
-                                        : leader.name().equals(to)))
-                .orElseThrow(() -> new KestrelException(old.name() + " did not hand over " + group + " in "
-                        + HANDOVER.toSeconds() + " s; see kestrel status"));
+        Predicate<NodeState> succeeds = leader -> to.isEmpty() ? !leader.name().equals(old.name()) : leader.name().equals(to);
+        NodeState successor = old;
+        // Another election may take the lead from the successor before this has seen it.
+        for (int attempt = 1; !succeeds.test(successor); attempt++) {
+            if (attempt > MOST_LEADERS) {
+                throw new KestrelException(group + " keeps changing its leader; see kestrel status");
+            }
+            successor = nextAfter(successor, to);
+        }
         progress.accept(successor.name() + " leads " + group + " in term " + successor.term());
+    }
+
+    /** Asks a leader to hand over, and returns whoever leads in a later term. */
+    private NodeState nextAfter(NodeState old, String to) throws IOException {
+        try {
+            cluster.node(old.name()).control(call -> new NodeMessage.TransferLeadership(call, to), CALL);
+        } catch (KestrelException e) {
+            if (leaderOf(old.group()).term() == old.term()) {
+                throw e;
+            }
+        }
+        return Await.value(HANDOVER, () -> cluster.status().leader(old.group()).filter(leader -> leader.term() > old.term()))
+                .orElseThrow(() -> new KestrelException(old.name() + " did not hand over " + old.group() + " in "
+                        + HANDOVER.toSeconds() + " s; see kestrel status"));
     }
 
     /** Restarts these nodes in turn. Leaders go last, so that each group changes its leader once. */
