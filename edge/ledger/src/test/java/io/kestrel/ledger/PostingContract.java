@@ -80,6 +80,8 @@ abstract class PostingContract {
                     Thread.sleep(random.nextInt(100));
                     ledger.destroyForcibly().waitFor();
                 }
+                // A dead ledger's commit may still be on its way, and holds this row until it ends.
+                execute("UPDATE cursors SET id = id");
                 Audit audit = audit();
                 assertThat(audit.fault()).isEmpty();
                 assertThat(audit.cursor())
