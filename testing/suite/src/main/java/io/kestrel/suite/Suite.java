@@ -43,7 +43,7 @@ public final class Suite implements Callable<Integer> {
             names = "--clusters",
             paramLabel = "N",
             description = "How many tests of clusters or brokers run at once. Default here: ${DEFAULT-VALUE}.")
-    int clusters = Math.max(1, Math.min(CORES / 3, MEMORY_GIB / 12));
+    int clusters = Math.max(1, Math.min(CORES / 5, MEMORY_GIB / 12));
 
     @Option(
             names = {"-h", "--help"},
