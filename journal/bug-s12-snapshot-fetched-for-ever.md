@@ -34,3 +34,6 @@ The other two cases can be, and have not been. A leader that lacks only memory c
 Each job on the slow disk takes a random 0 to 150 ms. Once other changes had shifted the seed's draws, the fetch ended 185 ms before that, and the leader rightly took a snapshot.
 A model that traced it suspected a lost sync, since 16 fetches took 1,886 ms on average in 0.4.0 and 1,733 ms afterwards. That was chance: at a fixed 75 ms a job they take 1,810 and 1,803 ms.
 The disk now sticks as the fetch begins, and the test checks that the fetch never ends. It was seen to fail if the leader ignores its disk, and if it keeps no more log at all.
+
+Random seed 2056 shows the case with far more output than state: a member of the bus installs one snapshot after another while a guest's streams grow, and does not catch up in the time allowed.
+`RandomSeedsTest` runs that seed and expects exactly this failure.

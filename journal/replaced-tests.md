@@ -5,6 +5,9 @@ and read the diffs of existing tests, checkers, planted bugs, models and audit f
 At 9ac5f077 the runner discovered every test method in the sources, but for those of the two manual classes and five in `RunnerTest`,
 which has manual samples.
 
+**Not yet checked by another:** the audit's two mends (81bc559c, 97015e1d); L18's, L15's and O24's changed tests; `RandomSeedsTest`'s further seeds; and `PostingContract`'s
+wait for a killed ledger's last commit, which through a pooler could land between two of the test's queries.
+
 ## Loosened, and restored
 
 | Test | What had gone | Now |

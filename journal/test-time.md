@@ -5,7 +5,7 @@ began the command's, ran those three at a time, and skipped them after a failure
 core-minutes, with no test dropped or loosened.
 
 The figures here are single runs on four cores of a busy machine, with `-XX:ActiveProcessorCount=32` so that nodes chose
-what they choose on 32. No whole run had been timed when this was written.
+what they choose on 32. Whole runs are at the end.
 
 ## What a cluster costs
 
@@ -71,3 +71,17 @@ None of these was seen to fail here; a model found them by reading.
 - `MaintenanceTest` and `RepairTest` asked who leads after a command had ended, and any election in between failed them.
   They now read who won which term from the logs. In `RepairTest` the forced node must win the first.
 - `OrderGarbageTest` is unchanged: since [Z3](bug-z3-garbage-test-fails-now-and-then.md), the worst of 108 runs took half its limit.
+
+## Whole runs on 32 cores
+
+| Cluster tests at once | Beside it | Outcome |
+| --- | --- | --- |
+| 10 | Other work on 3 to 7 cores | 19 min 46 s, of which the last 4 minutes were one hung test. Six failures, each with a cause of its own |
+| 10 | Other work on about one core | Stopped after 11 minutes, at about 85 of 222 jobs, with five failures |
+
+Ten was too many. With about 200 runnable threads, groups held elections a tenth of a second apart, and one node took over 20 s to start, which failed a restore.
+The default is now six. That run did find things:
+
+- `handover` failed twice because the lead had come back to the old leader before the command looked. It now asks again. No test stages that on purpose.
+- A killed ledger's last commit came through the pooler between two of a test's queries.
+- A FIX connection got no answer for 60 s.

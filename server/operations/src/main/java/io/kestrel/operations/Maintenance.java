@@ -91,7 +91,8 @@ public final class Maintenance {
             progress.accept(to + " already leads " + group);
             return;
         }
-        Predicate<NodeState> succeeds = leader -> to.isEmpty() ? !leader.name().equals(old.name()) : leader.name().equals(to);
+        Predicate<NodeState> succeeds = leader ->
+                to.isEmpty() ? !leader.name().equals(old.name()) : leader.name().equals(to);
         NodeState successor = old;
         // Another election may take the lead from the successor before this has seen it.
         for (int attempt = 1; !succeeds.test(successor); attempt++) {
@@ -112,7 +113,9 @@ public final class Maintenance {
                 throw e;
             }
         }
-        return Await.value(HANDOVER, () -> cluster.status().leader(old.group()).filter(leader -> leader.term() > old.term()))
+        return Await.value(
+                        HANDOVER,
+                        () -> cluster.status().leader(old.group()).filter(leader -> leader.term() > old.term()))
                 .orElseThrow(() -> new KestrelException(old.name() + " did not hand over " + old.group() + " in "
                         + HANDOVER.toSeconds() + " s; see kestrel status"));
     }

@@ -60,7 +60,8 @@ public final class Simulation {
             exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
         }
         exchange.open();
-        Optional<Halts> halts = seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
+        Optional<Halts> halts =
+                seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
