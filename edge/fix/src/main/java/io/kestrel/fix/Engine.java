@@ -102,6 +102,7 @@ final class Engine {
         session.setHeartBeatInterval(Integer.parseInt(field(logon, HeartBtInt.FIELD)));
         intervalMs = 1_000L * Integer.parseInt(field(logon, HeartBtInt.FIELD));
         session.setResponder(responder);
+        session.addStateListener(new SequenceSkip(session));
     }
 
     /** A field of a message that has not been parsed, or empty. */

@@ -2,6 +2,7 @@ package io.kestrel.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -17,8 +18,10 @@ import quickfix.Message;
 import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.SendingTime;
+import quickfix.field.TestReqID;
 
 class EngineTest {
     private static final long START_MS = Instant.parse("2020-02-02T12:00:00Z").toEpochMilli();
@@ -174,6 +177,22 @@ class EngineTest {
         String again = engine.asDuplicate(stored);
         assertThat(Engine.field(again, SendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
         assertThat(Engine.field(again, OrigSendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
+    }
+
+    @Test
+    void aSequenceResetToAHighNumberDoesNotHoldTheLoop() {
+        Message reset = fromTrader(MsgType.SEQUENCE_RESET, 0);
+        sequence = 500_000_000;
+        reset.setInt(NewSeqNo.FIELD, sequence + 1);
+        long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        engine.receive(reset.toString());
+        long usedNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs;
+        Message probe = fromTrader(MsgType.TEST_REQUEST, 0);
+        probe.setString(TestReqID.FIELD, "after");
+        engine.receive(probe.toString());
+
+        assertThat(sent()).contains("112=after").doesNotContain("35=2");
+        assertThat(TimeUnit.NANOSECONDS.toMillis(usedNs)).isLessThan(200);
     }
 
     private void pass(long ms) {
