@@ -84,4 +84,4 @@ The default is now six. That run did find things:
 
 - `handover` failed twice because the lead had come back to the old leader before the command looked. It now asks again. No test stages that on purpose.
 - A killed ledger's last commit came through the pooler between two of a test's queries.
-- A FIX connection got no answer for 60 s.
+- A FIX connection got no answer for 60 s. Its SequenceReset had made QuickFIX/J count to 2^31 on the loop, which is fixed.
