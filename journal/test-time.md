@@ -78,6 +78,7 @@ None of these was seen to fail here; a model found them by reading.
 | --- | --- | --- |
 | 10 | Other work on 3 to 7 cores | 19 min 46 s, of which the last 4 minutes were one hung test. Six failures, each with a cause of its own |
 | 10 | Other work on about one core | Stopped after 11 minutes, at about 85 of 222 jobs, with five failures |
+| 6 | Nothing | 18 min 23 s from a fresh clone of fa773afc, with the build. All 1,842 passed. `--quick` then took 3 min 5 s |
 
 Ten was too many. With about 200 runnable threads, groups held elections a tenth of a second apart, and one node took over 20 s to start, which failed a restore.
 The default is now six. That run did find things:
@@ -85,3 +86,5 @@ The default is now six. That run did find things:
 - `handover` failed twice because the lead had come back to the old leader before the command looked. It now asks again. No test stages that on purpose.
 - A killed ledger's last commit came through the pooler between two of a test's queries.
 - A FIX connection got no answer for 60 s. Its SequenceReset had made QuickFIX/J count to 2^31 on the loop, which is fixed.
+
+The aim of 15 minutes is missed, and there has been one clean run. The processors were full with six too, so the rest must come from cheaper clusters.
