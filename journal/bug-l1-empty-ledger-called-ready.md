@@ -31,3 +31,5 @@ streams, and a cold connection can miss the 1 s timeout, so the target was 0 jus
 
 **Tests.** `LedgersTest` in `ledger`: `anEmptyLedgerIsNotReadyBeforeItHoldsWhatAnotherHolds`, where the bus never speaks, so no race
 can save it, and `aLedgerOnANewDatabaseFillsItFromItsOldFile`. `LedgerTest` has the refusal.
+
+**Open.** A model that tested it again found that, while the bus has no majority, `restart` waits at a ledger that has copied every row. 0.4.0 does so too. This has no test yet.
