@@ -3,6 +3,7 @@ package io.kestrel.codegen;
 import com.palantir.javapoet.FieldSpec;
 import com.palantir.javapoet.MethodSpec;
 import com.palantir.javapoet.TypeSpec;
+import io.kestrel.codegen.Declaration.Prefixed;
 import io.kestrel.codegen.Layout.Bits;
 import io.kestrel.codegen.Layout.Slot;
 import java.util.List;
@@ -21,7 +22,11 @@ final class Content {
 
     Content(Declaration message) {
         this.message = message;
-        this.numbers = message.slots.stream().map(Slot::field).distinct().toList();
+        this.numbers = Stream.concat(
+                        message.slots.stream().map(Slot::field),
+                        message.prefix.stream().map(Prefixed::field))
+                .distinct()
+                .toList();
         this.words = numbers.stream()
                 .filter(field -> !List.of(message.options.notContent()).contains(field.name()))
                 .toList();
@@ -38,7 +43,8 @@ final class Content {
                         .addJavadoc("The fields of the head byte, with zeros for those that the kind lacks.\n")
                         .build());
         numbers.forEach(field -> type.addField(field.type(), field.name(), Modifier.PUBLIC));
-        return type.addMethods(List.of(
+        return type.addMethods(new Prefixes(message).forContent())
+                .addMethods(List.of(
                         set(),
                         clearAdded(),
                         copyTo(),
@@ -62,7 +68,10 @@ final class Content {
         MethodSpec.Builder clear = MethodSpec.methodBuilder("clearAdded")
                 .addJavadoc("For a reader that knows only the words which are always hashed.\n")
                 .addModifiers(Modifier.PROTECTED, Modifier.FINAL);
-        words.stream().skip(message.options.hashedWords()).forEach(field -> clear.addStatement("$L = 0", field.name()));
+        words.stream()
+                .skip(message.options.hashedWords())
+                .filter(this::isHashed)
+                .forEach(field -> clear.addStatement("$L = 0", field.name()));
         return clear.build();
     }
 
@@ -107,7 +116,7 @@ final class Content {
         for (int i = 1; i < words.size(); i++) {
             if (i < message.options.hashedWords()) {
                 hash.addStatement("hash = stir(hash) + $L", words.get(i).name());
-            } else {
+            } else if (isHashed(words.get(i))) {
                 hash.addStatement(
                         "if ($1L != 0) hash = stir(stir(hash) + $2L) + $1L",
                         words.get(i).name(),
@@ -115,6 +124,10 @@ final class Content {
             }
         }
         return hash.addStatement("return hash").build();
+    }
+
+    private boolean isHashed(Field field) {
+        return !List.of(message.options.notHashed()).contains(field.name());
     }
 
     private MethodSpec headOf() {

@@ -26,11 +26,18 @@ final class Declaration {
         }
     }
 
+    record Prefixed(Field field, Prefix place) {
+        int mask() {
+            return 1 << place.bit();
+        }
+    }
+
     final ClassName type;
     final Message options;
     final List<Field> fields;
     final List<Bits> head = new ArrayList<>();
     final List<Slot> slots = new ArrayList<>();
+    final List<Prefixed> prefix = new ArrayList<>();
 
     /** A message without a head has one kind, with an empty name. */
     final List<Kind> kinds = new ArrayList<>();
@@ -47,7 +54,10 @@ final class Declaration {
                     .forEach(place -> head.add(new Bits(field, place)));
             Stream.of(field.element().getAnnotationsByType(Wire.class))
                     .forEach(place -> slots.add(new Slot(field, place)));
+            Stream.ofNullable(field.element().getAnnotation(Prefix.class))
+                    .forEach(place -> prefix.add(new Prefixed(field, place)));
         }
+        prefix.sort(Comparator.comparingInt(one -> one.place().at()));
         head.sort(Comparator.comparingInt(bits -> bits.place().bit()));
         slots.sort(Comparator.comparingInt(slot -> slot.place().at()));
         if (head.isEmpty()) {

@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * A mutable message whose every field says where it is sent, with {@link Head} or {@link Wire}. For a class {@code M}, the
+ * A mutable message whose every field says where it is sent, with {@link Head}, {@link Wire} or {@link Prefix}. For a class {@code M}, the
  * compiler generates {@code MWire}, which writes and reads it without allocating.
  */
 @Retention(RetentionPolicy.SOURCE)
@@ -17,6 +17,9 @@ public @interface Message {
 
     /** The bits of the head that belong to other code. */
     int reservedBits() default 0;
+
+    /** The code of no kind, which marks a {@link Prefix}. */
+    int prefixCode() default 0;
 
     /** Whether a reader is told where the message ends. If not, all fields must be {@link Wire.Presence#REQUIRED}. */
     boolean framed() default true;
@@ -29,4 +32,7 @@ public @interface Message {
 
     /** The fields that {@code MContent} neither packs nor hashes. */
     String[] notContent() default {};
+
+    /** The fields that it packs, but does not hash. */
+    String[] notHashed() default {};
 }

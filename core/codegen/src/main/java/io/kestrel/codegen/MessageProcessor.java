@@ -44,6 +44,7 @@ public final class MessageProcessor extends AbstractProcessor {
                         .addModifiers(Modifier.FINAL)
                         .addMethods(new Writers(message).methods())
                         .addMethods(new Readers(message).methods())
+                        .addMethods(new Prefixes(message).forWire())
                         .build());
         if (message.options.hashedWords() > 0) {
             write(message, new Content(message).type());

@@ -1,6 +1,7 @@
 package io.kestrel.codegen;
 
 import io.kestrel.codegen.Declaration.Kind;
+import io.kestrel.codegen.Declaration.Prefixed;
 import io.kestrel.codegen.Layout.Bits;
 import io.kestrel.codegen.Layout.Slot;
 import io.kestrel.codegen.Wire.Presence;
@@ -46,6 +47,19 @@ final class Mistakes {
                     message.options.framed() || slot.is(Presence.REQUIRED),
                     slot.field(),
                     "cannot be found by the message's end, which readers do not know; use ifBit");
+        }
+        Set<Integer> placesInPrefix = new HashSet<>();
+        for (Prefixed one : message.prefix) {
+            placed.add(one.field());
+            require(placesInPrefix.add(one.place().at()), one.field(), "has a place that is taken");
+            require(
+                    message.options.prefixCode() >= message.kinds.size(),
+                    one.field(),
+                    "needs a prefixCode that no kind has");
+            require(
+                    (one.mask() & (message.kindBits().mask() | ~0xFF)) == 0,
+                    one.field(),
+                    "has a bit that the prefix lacks");
         }
         message.fields.forEach(field -> require(placed.contains(field), field, "needs @Wire or @Head"));
     }

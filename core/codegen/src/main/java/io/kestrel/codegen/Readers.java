@@ -27,7 +27,11 @@ final class Readers {
 
     List<MethodSpec> methods() {
         List<MethodSpec> methods = new ArrayList<>();
-        MethodSpec.Builder read = signature("read").addCode(read(message.slots, 0, leading));
+        MethodSpec.Builder read = signature("read");
+        if (!message.prefix.isEmpty()) {
+            read.addStatement("readPrefix(m, in)");
+        }
+        read.addCode(read(message.slots, 0, leading));
         if (!message.head.isEmpty()) {
             Bits bits = message.kindBits();
             read.addStatement(
@@ -66,6 +70,7 @@ final class Readers {
                 .orElse(slots.size());
         List<Field> absent = new ArrayList<>(message.fields);
         message.extension().ifPresent(absent::remove);
+        message.prefix.forEach(one -> absent.remove(one.field()));
         kind.layout().head().forEach(bits -> absent.remove(bits.field()));
         slots.subList(0, fork).forEach(slot -> absent.remove(slot.field()));
         absent.forEach(field -> reader.addCode(field.assign(field.zero())));

@@ -24,6 +24,9 @@ final class Writers {
     List<MethodSpec> methods() {
         List<MethodSpec> methods = new ArrayList<>();
         MethodSpec.Builder write = signature("write");
+        if (!message.prefix.isEmpty()) {
+            write.addStatement("writePrefix(m, out)");
+        }
         for (Kind kind : message.kinds) {
             methods.add(writerOf(kind));
             if (methods.size() < message.kinds.size()) {

@@ -47,8 +47,42 @@ public class FlatRequest extends RequestContent {
     }
 
     /**
+     * Sets the deadline and the rates, and returns where {@link #read} must start. That is {@code start} if there is no
+     * prefix, and also if the prefix is unusual or has other bits than {@code allowed}, in which case {@link #read} declines.
+     *
+     * @param allowed any of {@link Request#HAS_DEADLINE} and {@link Request#HAS_RATES}
+     */
+    public final int readPrefix(byte[] from, int start, int allowed) {
+        makerRate = 0;
+        takerRate = 0;
+        deadlineMs = 0;
+        int first = from[start] & 0xFF;
+        return (first & ~allowed) == Request.PREFIX ? readUsualPrefix(from, start, first) : start;
+    }
+
+    private int readUsualPrefix(byte[] from, int start, int first) {
+        int at = start + 1;
+        boolean fits = true;
+        if ((first & Request.HAS_RATES) != 0) {
+            int maker = Varints.wordAt(from, at);
+            int taker = Varints.wordAt(from, at += Varints.bytes(maker));
+            at += Varints.bytes(taker);
+            makerRate = (int) Varints.unzigzag(Varints.decode(maker));
+            takerRate = Varints.decode(taker);
+            fits = Math.max(Varints.bytes(maker), Varints.bytes(taker)) <= Integer.BYTES;
+        }
+        if ((first & Request.HAS_DEADLINE) != 0) {
+            long word = Varints.wideWordAt(from, at);
+            at += Varints.wideBytes(word);
+            deadlineMs = Varints.decodeWide(word);
+            fits &= Varints.wideBytes(word) <= Long.BYTES;
+        }
+        return fits && first != Request.PREFIX && first == (prefixBits() | Request.PREFIX) ? at : start;
+    }
+
+    /**
      * Reads a request that fills a message, which {@link #PADDING_BYTES} follow. Returns false if it does not, is a mass cancel or an amend, or has a
-     * number of over four bytes. Then {@link Request#read} must judge it. It leaves {@link #totalBefore} as it was.
+     * number of over four bytes. Then {@link Request#read} must judge it. It leaves {@link #totalBefore}, and what {@link #readPrefix} sets, as they were.
      */
     public final boolean read(byte[] from, int start, int end) {
         clearAdded();

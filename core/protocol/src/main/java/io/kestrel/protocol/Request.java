@@ -2,15 +2,36 @@ package io.kestrel.protocol;
 
 import io.kestrel.codegen.Head;
 import io.kestrel.codegen.Message;
+import io.kestrel.codegen.Prefix;
 import io.kestrel.codegen.Wire;
 
 /** A trader's request, the same from client to book. Mutable so that one instance can serve a whole batch. */
 @Message(
         framed = false,
         reservedBits = 1 << 7,
+        prefixCode = Request.PREFIX,
         hashedWords = 4,
-        notContent = {"account", "number", "totalBefore"})
+        notContent = {"account", "number", "totalBefore", "makerRate", "takerRate"},
+        notHashed = "deadlineMs")
 public final class Request {
+    /** In the place of the action: a prefix begins. Before their fifth rules, the machines take that for malformed. */
+    public static final int PREFIX = 6;
+
+    // The bits of a prefix's first byte.
+    public static final int HAS_DEADLINE = 1 << 3;
+    public static final int HAS_RATES = 1 << 7;
+
+    /** With {@link #takerRate}: the order's fees, in millionths. Only order management may set them. */
+    @Prefix(at = 1, bit = 7, signed = true)
+    public int makerRate;
+
+    @Prefix(at = 2, bit = 7)
+    public int takerRate;
+
+    /** The last Unix time at which it may still be carried out, or zero for any time. */
+    @Prefix(at = 3, bit = 3)
+    public long deadlineMs;
+
     @Wire(at = 1)
     public int account;
 
@@ -69,6 +90,16 @@ public final class Request {
 
     public boolean hasTarget() {
         return action != Action.NEW && action != Action.CANCEL_ALL;
+    }
+
+    /** Which fields of the prefix it has, as {@link #HAS_DEADLINE} and the like. */
+    public int prefixBits() {
+        return RequestWire.prefixBits(this);
+    }
+
+    /** Reads only the prefix, if there is one, and so leaves the reader at the request's own head. */
+    public void readPrefix(Reader in) {
+        RequestWire.readPrefix(this, in);
     }
 
     public void write(Writer out) {

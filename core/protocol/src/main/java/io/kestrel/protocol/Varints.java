@@ -24,6 +24,15 @@ public final class Varints {
 
     private Varints() {}
 
+    /** Makes a number near zero a small one that is not negative: 0, -1, 1 and -2 become 0, 1, 2 and 3. */
+    public static long zigzag(long value) {
+        return value << 1 ^ value >> 63;
+    }
+
+    public static long unzigzag(long value) {
+        return value >>> 1 ^ -(value & 1);
+    }
+
     public static int wordAt(byte[] bytes, int at) {
         return (int) WORDS.get(bytes, at);
     }

@@ -56,6 +56,29 @@ class CompilerTest {
     }
 
     @Test
+    void aNewFieldOfThePrefixIsHashedAndADeadlineIsOnlyKept() throws Exception {
+        addField("Request", "@Prefix(at = 99, bit = 3, signed = true) public long news;");
+
+        assertThat(run("""
+                Request sent = new Request(), kept = new Request();
+                FlatRequest flat = new FlatRequest();
+                flat.set(sent);
+                long plain = flat.contentHash();
+                sent.deadlineMs = 1L << 41;
+                flat.set(sent);
+                boolean same = plain == flat.contentHash();
+                sent.news = -77;
+                long[] words = new long[RequestContent.WORDS];
+                RequestContent.pack(sent, words, 0);
+                RequestContent.unpack(kept, words, 0);
+                Writer out = new Writer();
+                kept.write(out);
+                flat.set(new Request().read(new Reader().wrap(out.view())));
+                return java.util.List.of(same, flat.news, flat.deadlineMs, plain == flat.contentHash());
+                """)).isEqualTo(List.of(true, -77L, 1L << 41, false));
+    }
+
+    @Test
     void aNewFieldOfEveryResultMakesNoReductionAnAmend() throws Exception {
         addField("Result", "@Wire(at = 99, presence = Wire.Presence.ADDED) public long news;");
 
@@ -85,6 +108,8 @@ class CompilerTest {
             @Wire(at = 99, in = "NWE") public long news;             | names the unknown kind NWE
             @Wire(at = 99, presence = Wire.Presence.ADDED) int news; | cannot be found by the message
             @Wire(at = 99, ifBit = 5) public long news;              | has a bit of the head that is taken
+            @Prefix(at = 1, bit = 4) public long news;               | has a place that is taken
+            @Prefix(at = 99, bit = 2) public long news;              | has a bit that the prefix lacks
             @Head(bit = 7) public boolean news;                      | has a bit of the head that is taken
             @Head(bit = 6, in = "NEW") public Outcome news;          | does not fit its bits
             """)

@@ -30,6 +30,39 @@ class FlatDecodersTest {
     }
 
     @Test
+    void requestsBehindAPrefix() {
+        int both = Request.HAS_DEADLINE | Request.HAS_RATES;
+        int taken = 0;
+        for (int tries = 0; tries < TRIES; tries++) {
+            int bits = random.nextInt(256) & (random.nextInt(8) == 0 ? ~7 : both);
+            Writer out = new Writer().u8(bits | Request.PREFIX);
+            for (int field = Integer.bitCount(bits) + (bits >>> 7); field > 0; field--) {
+                out.varint(
+                        random.nextLong() >>> (random.nextInt(4) == 0 ? random.nextInt(64) : random.nextInt(36, 64)));
+            }
+            Request request = new Request();
+            request.action = Action.values()[random.nextInt(6)];
+            request.price = random.nextInt(1 << 20);
+            request.write(out);
+            copy.copy(new UnsafeBuffer(out.view()));
+            FlatRequest flat = new FlatRequest();
+
+            assertThat(flat.read(copy.bytes(), flat.readPrefix(copy.bytes(), 0, 0), out.length()))
+                    .isFalse();
+            if (flat.read(copy.bytes(), flat.readPrefix(copy.bytes(), 0, both), out.length())) {
+                FlatRequest plain = new FlatRequest();
+                plain.set(request.read(copy.reader(0, out.length())));
+                assertThat(flat).usingRecursiveComparison().isEqualTo(plain);
+                Writer again = new Writer();
+                request.write(again);
+                assertThat(again.view()).isEqualTo(out.view());
+                taken++;
+            }
+        }
+        assertThat(taken).isBetween(TRIES / 5, TRIES / 2);
+    }
+
+    @Test
     void results() {
         int taken = 0;
         for (int tries = 0; tries < TRIES; tries++) {

@@ -177,7 +177,10 @@ final class BinaryConnection implements TraderPort {
                 as.onWaste();
             }
             while (in.remaining() > 0) {
-                as.submit(scratch.request.read(in));
+                if (scratch.request.read(in).prefixBits() != 0) {
+                    throw new MalformedException("a trader's request has no prefix");
+                }
+                as.submit(scratch.request);
             }
             return;
         }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a block into batches. A {@link Directive} ends a batch. */
 final class RequestDecoder {
+    private static final int NO_REQUEST = -1;
+
     private final Request request = new Request();
     private final PaddedCopy block = new PaddedCopy();
     private int position;
@@ -57,14 +59,19 @@ final class RequestDecoder {
         int size = 0;
         int mark = hasRules5 ? Orders.PROTECTED : 0;
         int marks = 0;
+        int prefixBits = hasRules5 ? Request.HAS_DEADLINE | Request.HAS_RATES : 0;
         while (at < limit && size < items.length) {
             int start = at + 1;
             at = start + (from[at] & 0xFF);
             Item item = items[size];
             item.sequence = sequence++;
-            if (item.read(from, start, at) || readAny(start, at, item)) {
+            int head = item.readPrefix(from, start, prefixBits);
+            if (!item.read(from, head, at)) {
+                head = readAny(start, at, item);
+            }
+            if (head != NO_REQUEST) {
                 // Directive.PROTECTED is the byte's sign.
-                item.protection = from[start] & mark;
+                item.protection = from[head] & mark;
                 marks |= item.protection;
                 size++;
             } else if (directive != null) {
@@ -76,18 +83,21 @@ final class RequestDecoder {
         batch.size = size;
     }
 
-    private boolean readAny(int start, int end, Item item) {
+    /** Returns where the request's own head is. */
+    private int readAny(int start, int end, Item item) {
         try {
             Reader message = block.reader(start, end);
             if (hasRules5 && Directive.isOne(message)) {
                 directive = Directive.CODEC.read(message);
-                return false;
+                return NO_REQUEST;
             }
-            item.set(request.read(message));
-            return true;
+            request.readPrefix(message);
+            int head = message.position();
+            item.set(request.read(block.reader(start, end)));
+            return hasRules5 || head == start ? head : NO_REQUEST;
         } catch (MalformedException e) {
             // It names nobody to answer, and throwing would stop every replica here. It keeps its sequence number.
-            return false;
+            return NO_REQUEST;
         }
     }
 }

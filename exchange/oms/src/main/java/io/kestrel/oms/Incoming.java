@@ -8,7 +8,7 @@ final class Incoming extends FlatRequest {
     /** Never zero. */
     long session;
 
-    /** With {@link #end}: where the request's own bytes lie in the batch. */
+    /** With {@link #end}: where the request's own bytes, which follow any prefix, lie in the batch. */
     int start;
 
     int end;
@@ -49,11 +49,11 @@ final class Incoming extends FlatRequest {
     }
 
     /** Reads an item of a batch, or returns false if it is no request or {@link #read} cannot. */
-    boolean readItem(byte[] batch, int itemStart, int itemEnd) {
+    boolean readItem(byte[] batch, int itemStart, int itemEnd, int prefixBits) {
         int word = Varints.wordAt(batch, itemStart);
         int length = Varints.bytes(word);
         session = Varints.decode(word);
-        start = itemStart + length;
+        start = readPrefix(batch, itemStart + length, prefixBits);
         end = itemEnd;
         return session != 0 && length <= Integer.BYTES && read(batch, start, end);
     }

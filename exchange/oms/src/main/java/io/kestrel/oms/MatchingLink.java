@@ -8,6 +8,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import io.kestrel.stream.Outboxes;
@@ -46,6 +47,9 @@ final class MatchingLink {
     /** The matching groups that it has gone to. */
     private final BitSet sentTo = new BitSet();
 
+    /** By matching group: the version of the rules that its latest receipt named, or zero before the fifth. */
+    private final LongArray rules;
+
     private long cancelWork;
 
     MatchingLink(int omsGroup, OmsState state, Outboxes outboxes) {
@@ -54,6 +58,18 @@ final class MatchingLink {
         this.outboxes = outboxes;
         states = new TradingStates(state, this);
         protection = new Protection(state, this);
+        rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
+    }
+
+    /** Whether both this group and that one are known to have started the fifth rules, so that it can read a prefix. */
+    boolean hasRules5(int group) {
+        return rules.get(group) >= 5;
+    }
+
+    void onReceipt(int group, int version) {
+        if (state.venue.hasRules5() && rules.get(group) != version) {
+            rules.set(group, version);
+        }
     }
 
     void startRules5() {
@@ -91,17 +107,22 @@ final class MatchingLink {
         }
     }
 
-    /** Sends a trader's request on, in the bytes that it came in unless it is an amend. Returns its place among all sent to the group. */
+    /** Sends a trader's request on, in the bytes that it came in unless it is an amend, behind a prefix made from its fields. Returns its place among all sent to the group. */
     long forward(int group, Incoming request, byte[] batch, long accountAddress) {
         Outbox outbox = requireNonNull(orders[group]);
+        if (request.deadlineMs != 0 && !hasRules5(group)) {
+            request.deadlineMs = 0;
+        }
+        Writer out = outbox.begin();
         if (request.action() == Incoming.AMEND) {
-            writeAmend(request, outbox.begin());
+            writeAmend(request, out);
         } else if (Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS)) {
-            outbox.begin()
-                    .u8(batch[request.start] | Directive.PROTECTED)
+            request.writePrefix(out);
+            out.u8(batch[request.start] | Directive.PROTECTED)
                     .bytes(batch, request.start + 1, request.end - request.start - 1);
         } else {
-            outbox.begin().bytes(batch, request.start, request.end - request.start);
+            request.writePrefix(out);
+            out.bytes(batch, request.start, request.end - request.start);
         }
         outbox.end();
         return state.sent.add(group, request.slot, request.number);

@@ -91,6 +91,7 @@ final class Receipts {
             nextSequence = receipt.firstSequence();
             unanswered = receipt.count();
             timeMs = receipt.timeMs();
+            matching.onReceipt(matchingGroup, receipt.rules());
             if (receipt.rules() == 0) {
                 matching.states.onPassedOver(matchingGroup, receipt.count());
             } else if (receipt.count() == 0 && state.venue.hasRules5()) {

@@ -4,6 +4,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import java.util.Arrays;
 
@@ -51,9 +52,10 @@ final class RequestRun extends Run {
         int length = batch.length();
         int at = end;
         int size = count;
+        int prefixBits = venue.hasRules5() ? Request.HAS_DEADLINE : 0;
         for (; size < MESSAGES && at < length; size++) {
             int itemEnd = at + 1 + (bytes[at] & 0xFF);
-            if (itemEnd > length || !requests[size].readItem(bytes, at + 1, itemEnd)) {
+            if (itemEnd > length || !requests[size].readItem(bytes, at + 1, itemEnd, prefixBits)) {
                 break;
             }
             at = itemEnd;
@@ -77,13 +79,16 @@ final class RequestRun extends Run {
         request.end = item.position();
         item = batch.reader(at + 1, endOfItem(batch, at));
         request.session = item.varint();
+        submission.request.readPrefix(item);
         request.start = item.position();
         return true;
     }
 
-    /** Whether the rules in force have no such request. */
+    /** Whether the rules in force have no such request, or let no trader send it. */
     static boolean isUnknown(Submission request, Venue venue) {
-        return request.request.action == Action.AMEND && !venue.hasRules2();
+        int forbidden = venue.hasRules5() ? Request.HAS_RATES : ~0;
+        return (request.request.prefixBits() & forbidden) != 0
+                || (request.request.action == Action.AMEND && !venue.hasRules2());
     }
 
     static int endOfItem(PaddedCopy batch, int at) {

@@ -151,7 +151,9 @@ public final class StreamCsv {
         row.append("0,0,").append(label(state)).append(',').append(instrument).append(",,,,,");
     }
 
-    @EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(
+            of = Request.class,
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
     private void order(StringBuilder row) {
         if (Directive.isOne(message)) {
             directive(row, Directive.CODEC.read(message));

@@ -47,7 +47,9 @@ public final class Tape {
     }
 
     /** Adds a request whose number fits an {@code int}, as it does when an account counts from 1. */
-    @EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(
+            of = Request.class,
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
     public void add(long dueUs, Request request) {
         long[] chunk = chunkForNextRow();
         int at = offset(rows++);
@@ -65,7 +67,9 @@ public final class Tape {
         }
     }
 
-    @EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(
+            of = Request.class,
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
     public Request get(int row, Request into) {
         long[] chunk = chunks[row >> CHUNK_SHIFT];
         int at = offset(row);

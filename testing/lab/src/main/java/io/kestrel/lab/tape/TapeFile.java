@@ -56,7 +56,9 @@ public final class TapeFile {
         }
     }
 
-    @EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(
+            of = Request.class,
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
     public static void write(Tape tape, TableWriter out) throws IOException {
         Request request = new Request();
         long[] row = new long[COLUMNS.size()];
@@ -100,7 +102,9 @@ public final class TapeFile {
     }
 
     /** Cells that the action does not use are ignored. */
-    @EveryField(of = Request.class, except = "totalBefore")
+    @EveryField(
+            of = Request.class,
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
     private void parse() {
         request.action = ACTIONS[(int) row[ACTION] - 1];
         boolean enters = request.entersOrder();
