@@ -41,7 +41,7 @@ class FlatDecodersTest {
                         random.nextLong() >>> (random.nextInt(4) == 0 ? random.nextInt(64) : random.nextInt(36, 64)));
             }
             Request request = new Request();
-            request.action = Action.values()[random.nextInt(6)];
+            request.action = Reader.choice(Action.values(), random.nextInt(6));
             request.price = random.nextInt(1 << 20);
             request.write(out);
             copy.copy(new UnsafeBuffer(out.view()));
