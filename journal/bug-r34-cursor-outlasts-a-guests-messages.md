@@ -22,5 +22,4 @@ A name that the bus has lost starts at the trim point. Under rules 4 the leader 
 **Tests.** Seven cases in `ConsumerListTest` were seen to fail without the fix: an empty bus before and after the publisher's return, and a replaced tail, under
 both rules, and a tail that had the upgrade.
 
-**Open: R35.** A commit carries an ID and no checksum. A consumer that read the lost messages, and commits them only after as many new ones have come, moves its cursor
-over the new ones. So it was in 0.4.0. `aLateCommitOfAGuestsLostMessagesDoesNotCoverTheNewOnes` is expected to fail.
+It left [R35](bug-r35-late-commit-of-lost-messages.md), a late commit of the lost messages, which has since been fixed.

@@ -62,13 +62,20 @@ public sealed interface BusCall {
      *
      * @param registration {@link Cursors#registrationOf} the name when the consumer began to read. The commit is refused if the name
      *     has been retired since, even if it has been registered again
+     * @param read how far the consumer has read, which is at least to {@code id}. A guest's stream needs it, since a bus that loses
+     *     messages gives their IDs to others. The commit is refused unless the stream has that checksum there
      */
     @Tag(2)
     record Commit(
             String stream,
             String consumer,
             long id,
-            @Since(5) long registration) implements BusCall {
+            @Since(5) long registration,
+            @Since(5) Position read) implements BusCall {
+        public Commit(String stream, String consumer, long id, long registration) {
+            this(stream, consumer, id, registration, Position.START);
+        }
+
         public Commit(String stream, String consumer, long id) {
             this(stream, consumer, id, 0);
         }
@@ -109,6 +116,7 @@ public sealed interface BusCall {
      *
      * @param nextNumber above that of every {@link Registration} so far, and at most that of the next
      * @param holders the consumers whose registration has a number
+     * @param opened on a guest's stream, after a registration or a commit of nothing: that consumer's cursor, with its checksum
      */
     record Cursors(
             String error,
@@ -116,8 +124,19 @@ public sealed interface BusCall {
             Position tail,
             List<Cursor> consumers,
             @Since(4) long nextNumber,
-            @Since(5) List<Holder> holders) {
+            @Since(5) List<Holder> holders,
+            @Since(5) Position opened) {
         public static final Codec<Cursors> CODEC = Codec.of(Cursors.class);
+
+        public Cursors(
+                String error,
+                Position trimmed,
+                Position tail,
+                List<Cursor> consumers,
+                long nextNumber,
+                List<Holder> holders) {
+            this(error, trimmed, tail, consumers, nextNumber, holders, Position.START);
+        }
 
         public Cursors(String error, Position trimmed, Position tail, List<Cursor> consumers) {
             this(error, trimmed, tail, consumers, 0);
@@ -129,6 +148,10 @@ public sealed interface BusCall {
 
         public static Cursors failed(String error) {
             return new Cursors(error, Position.START, Position.START, List.of());
+        }
+
+        public Cursors openedAt(Position cursor) {
+            return new Cursors(error, trimmed, tail, consumers, nextNumber, holders, cursor);
         }
 
         /** Zero for a name that is not registered, or was registered before registrations had numbers. */

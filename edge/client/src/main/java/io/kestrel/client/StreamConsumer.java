@@ -21,14 +21,18 @@ public final class StreamConsumer implements AutoCloseable {
     private final String name;
     private final long registration;
     private final StreamReader reader;
-    private volatile long deliveredId;
+    private final long openedId;
 
-    private StreamConsumer(Bus bus, String stream, String name, long registration, Chain from) {
+    /** The last position whose checksum is known. */
+    private volatile Position read;
+
+    private StreamConsumer(Bus bus, String stream, String name, long registration, Chain from, Position read) {
         this.bus = bus;
         this.stream = stream;
         this.name = name;
         this.registration = registration;
-        this.deliveredId = from.lastId();
+        this.openedId = from.lastId();
+        this.read = read;
         this.reader = bus.read(stream, from);
     }
 
@@ -43,13 +47,15 @@ public final class StreamConsumer implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new KestrelException(name + " was retired from " + stream + " as it registered"))
                 .id();
-        return new StreamConsumer(bus, stream, name, cursors.registrationOf(name), Chain.after(committedId));
+        Position opened = cursors.opened();
+        Chain from = opened.id() == committedId ? Chain.after(opened) : Chain.after(committedId);
+        return new StreamConsumer(bus, stream, name, cursors.registrationOf(name), from, opened);
     }
 
     /** The same, but reads after a position that was stored together with its effects. */
     public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
         long registration = bus.register(stream, name, TIMEOUT).registrationOf(name);
-        return new StreamConsumer(bus, stream, name, registration, Chain.after(after));
+        return new StreamConsumer(bus, stream, name, registration, Chain.after(after), after);
     }
 
     /**
@@ -60,7 +66,7 @@ public final class StreamConsumer implements AutoCloseable {
         List<Message> messages = new ArrayList<>();
         Block block = reader.poll(wait);
         while (block != null) {
-            deliveredId = block.last().id();
+            read = block.last();
             messages.addAll(Message.allOf(block));
             block = messages.size() < MESSAGES_PER_POLL ? queuedBlock() : null;
         }
@@ -69,14 +75,16 @@ public final class StreamConsumer implements AutoCloseable {
 
     /**
      * Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. It fails if the name has
-     * been retired since this consumer was opened.
+     * been retired since this consumer was opened, or if the bus has lost messages of a publish key that this consumer has read.
      */
     public void commit(long id) {
+        Position proof = read;
+        long deliveredId = Math.max(openedId, proof.id());
         if (id > deliveredId) {
             throw new IllegalArgumentException(
                     name + " cannot commit ID " + id + " of " + stream + ": it has read only to " + deliveredId);
         }
-        bus.call(new BusCall.Commit(stream, name, id, registration), TIMEOUT);
+        bus.call(new BusCall.Commit(stream, name, id, registration, proof), TIMEOUT);
     }
 
     /** Stops reading. The name stays registered. */

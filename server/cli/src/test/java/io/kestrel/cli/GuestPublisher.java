@@ -16,16 +16,20 @@ import io.kestrel.stream.GroupReceiver;
 import io.kestrel.stream.Receiver;
 import java.util.concurrent.CompletableFuture;
 
-/** Gives a new stream on {@code bus-1} its first messages, with a publish key. */
-record GuestPublisher(Receiver bus, int messages, CompletableFuture<Long> held) implements Receiver.Session {
+/** Fills a stream on {@code bus-1} up to so many messages of one byte, with a publish key. */
+record GuestPublisher(Receiver bus, int messages, int content, CompletableFuture<Long> held) implements Receiver.Session {
     static void publish(Cluster cluster, String stream, int messages) {
+        publish(cluster, stream, messages, 0);
+    }
+
+    static void publish(Cluster cluster, String stream, int messages, int content) {
         Key key = cluster.key(new Identity(Scope.PUBLISH, "guest", 1));
         var held = new CompletableFuture<Long>();
         try (EventLoop loop = EventLoop.client("guest", cluster.secrets().clientTls(), held::completeExceptionally)) {
             loop.execute(() -> {
                 var bus = new GroupReceiver(
                         loop, cluster.config().members("bus-1"), key, stream, TestCluster.PATIENCE.toNanos());
-                bus.fence(new Epoch(cluster.config().id(), 1, 1), new GuestPublisher(bus, messages, held));
+                bus.fence(new Epoch(cluster.config().id(), 1, 1), new GuestPublisher(bus, messages, content, held));
                 loop.add(nowNs -> {
                     bus.poll(nowNs);
                     return false;
@@ -37,15 +41,16 @@ record GuestPublisher(Receiver bus, int messages, CompletableFuture<Long> held) 
 
     @Override
     public void onTail(Position tail, long consumedId, Pressure pressure) {
-        if (tail.id() > 0) {
+        if (tail.id() >= messages) {
             held.complete(tail.id());
             return;
         }
         Writer out = new Writer();
-        for (int i = 0; i < messages; i++) {
-            out.beginMessage().u8(0).endMessage();
+        int count = messages - (int) tail.id();
+        for (int i = 0; i < count; i++) {
+            out.beginMessage().u8(content).endMessage();
         }
-        bus.append(Block.of(tail, messages, out.view()));
+        bus.append(Block.of(tail, count, out.view()));
     }
 
     @Override

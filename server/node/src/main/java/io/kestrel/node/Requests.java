@@ -41,6 +41,7 @@ final class Requests {
     private final Routes routes;
     private final Relays relays;
     private final Guests guests;
+    private final GuestCommits guestCommits;
     private final Pressures pressures;
     private final Confirmations confirmations;
 
@@ -71,6 +72,7 @@ final class Requests {
         this.routes = routes;
         this.relays = relays;
         this.guests = guests;
+        this.guestCommits = new GuestCommits(host, guests.buffers(), proposer);
         this.pressures = pressures;
         this.confirmations = confirmations;
         this.nextPressureNs = nowNs;
@@ -82,10 +84,12 @@ final class Requests {
             pressure = pressures.overall();
         }
         confirmations.poll(nowNs);
+        guestCommits.poll();
     }
 
     void forget(Session session) {
         confirmations.forget(session);
+        guestCommits.forget(session);
         session.forgetRequests();
     }
 
@@ -187,10 +191,15 @@ final class Requests {
         } else {
             DirectBuffer command = machine.entryFor(session.link.identity(), call.body());
             session.charge(bytes);
-            consumers.submit(session, command, answer -> {
+            Consumer<DirectBuffer> send = answer -> {
                 session.onAnswered(bytes);
                 reply(session, number, answer);
-            });
+            };
+            if (kind.equals("bus")) {
+                guestCommits.submit(session, command, consumers, send);
+            } else {
+                consumers.submit(session, command, send);
+            }
         }
     }
 

@@ -208,18 +208,6 @@ class ConsumerListTest {
         assertThat(bus.machine.trimLimit(GUESTS)).isEqualTo(8);
     }
 
-    @Test
-    void aLateCommitOfAGuestsLostMessagesDoesNotCoverTheNewOnes() {
-        Bus lost = new Bus(5, GUESTS);
-        Bus bus = new Bus(GUESTS).publish(15);
-        bus.machine.startRules(5, 0);
-        bus.catchUp(lost.machine.list());
-
-        String refusal = bus.commit(10, lost.describe().registrationOf("risk"));
-
-        KnownBug.expectFailure("R35", () -> assertThat(refusal).isNotEmpty());
-    }
-
     /** It has ten messages, of which risk has committed eight. */
     private static final class Bus {
         private final MemoryOutbox outbox = new MemoryOutbox();
