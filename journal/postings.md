@@ -56,5 +56,5 @@ an old file raised a cap, and [10 ETH read as -8.4](bug-m3-old-file-leaves-a-gro
 | Count an overdraft as stray, and go on | Only a mistake in the rules can cause one, and trades would go on being published from wrong balances |
 | Throw if a debit leaves less than nothing, before it is written | Chosen. The first test failed without it, and the third without the test of a result's lots |
 
-So an overflow still wraps. No unit is lost, and withdrawing the excess mends it. It needs
-more than 2^63 - 1 units of an asset in one account. [Its alarm](bug-o24-balance-overflows.md) came later.
+So an overflow still wrapped. It needs more than 2^63 - 1 units of an asset in one account.
+[Its alarm, and keeping it exactly,](bug-o24-balance-overflows.md) came later.

@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 
 /**
  * Something that accounts hold. Balances, deposits and withdrawals count whole units of it.
@@ -25,5 +26,12 @@ public record Asset(int id, String symbol, String unit) {
     /** A count of units as people read it: {@code 3000.00} for 300,000 cents. */
     public String amount(long units) {
         return new BigDecimal(unit).multiply(BigDecimal.valueOf(units)).toPlainString();
+    }
+
+    /** The same for a sum, which may be above 2^63 - 1. */
+    public String amount(BigInteger units) {
+        return units.bitLength() < Long.SIZE
+                ? amount(units.longValue())
+                : new BigDecimal(unit).multiply(new BigDecimal(units)).toPlainString();
     }
 }

@@ -88,7 +88,10 @@ public record Change(
     @Tag(7)
     public record SettledThrough(int matchingGroup, long resultId) implements Event {}
 
-    /** Available and frozen units together. */
+    /**
+     * Available and frozen units together. A holding above 2^63 - 1 has several of these, which add up. Before the fifth rules it had
+     * one, whose units are unsigned.
+     */
     @Tag(8)
     public record OpeningBalance(int account, int asset, long units) implements Event {}
 

@@ -6,6 +6,7 @@ import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import java.math.BigInteger;
 import java.util.stream.IntStream;
 
 /** What each account has of each asset. Holdings are numbered from 1 and never removed. */
@@ -34,16 +35,19 @@ final class Holdings {
     /** Its one word says whether each account's holdings are counted, which they are from the second rules on. */
     private final LongArray isCounted;
 
-    /** How many available balances are negative, which only an overflow makes them. It is not stored. */
+    private final Overflows overflows;
+
+    /** How many available balances are above 2^63 - 1. It is not stored. */
     private int overflowed;
 
-    Holdings(Memory memory, Accounts accounts) {
+    Holdings(Memory memory, Accounts accounts, Venue venue) {
         this.accounts = accounts;
         pool = new Pool(memory, FIELDS);
         index = new HashIndex(memory);
         version = memory.array(1);
         isCounted = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
         coming = new ComingHoldings(memory.since(OmsState.LAYOUT_OF_RULES_4));
+        overflows = new Overflows(memory, venue);
     }
 
     void startRules2() {
@@ -56,9 +60,7 @@ final class Holdings {
     /** Whether an account has nothing at all. One with very many holdings is not searched, and counts as funded. */
     boolean areEmpty(int slot) {
         int holding = newest(slot);
-        for (int looked = 0;
-                holding != Pool.NONE && looked < FEW && (available(holding) | frozen(holding)) == 0;
-                looked++) {
+        for (int looked = 0; holding != Pool.NONE && looked < FEW && (word(holding) | frozen(holding)) == 0; looked++) {
             holding = older(holding);
         }
         return holding == Pool.NONE;
@@ -131,7 +133,7 @@ final class Holdings {
      */
     boolean freeze(int holding, long amount) {
         long address = pool.view(holding);
-        if (getLong(address, AVAILABLE) < amount || getLong(address, FROZEN) > Long.MAX_VALUE - amount) {
+        if (usable(getLong(address, AVAILABLE)) < amount || getLong(address, FROZEN) > Long.MAX_VALUE - amount) {
             return false;
         }
         change(holding, -amount, amount);
@@ -150,9 +152,8 @@ final class Holdings {
 
     private void change(int holding, long availableBy, long frozenBy) {
         long address = pool.edit(holding);
-        long available = getLong(address, AVAILABLE) + availableBy;
         long frozen = getLong(address, FROZEN) + frozenBy;
-        checkSigns(holding, availableBy, available, frozen);
+        long available = add(holding, getLong(address, AVAILABLE), availableBy, frozen);
         pool.putLong(address, AVAILABLE, available);
         pool.putLong(address, FROZEN, frozen);
         pool.addToDigest((available + holding) * 31 + frozen);
@@ -161,24 +162,24 @@ final class Holdings {
     /** Changes what is available. The amount may be negative. */
     void credit(int holding, long amount) {
         long address = pool.view(holding);
-        long available = getLong(address, AVAILABLE) + amount;
-        checkSigns(holding, amount, available, getLong(address, FROZEN));
-        pool.set(holding, AVAILABLE, available);
+        pool.set(holding, AVAILABLE, add(holding, getLong(address, AVAILABLE), amount, getLong(address, FROZEN)));
     }
 
     /**
-     * No log can overdraw a holding, only a mistake in the rules. But some can make what is available overflow, and those must
-     * still replay, so that is only counted. See journal/postings.md.
+     * Returns the next word of what is available. No log can overdraw a holding, only a mistake in the rules. But some can make it
+     * overflow. See journal/postings.md.
      */
-    private void checkSigns(int holding, long availableBy, long available, long frozen) {
-        long before = available - availableBy;
-        if ((before | available | frozen) >= 0) {
-            return;
+    private long add(int holding, long before, long amount, long frozen) {
+        long sum = before + amount;
+        if ((before | sum | frozen) >= 0) {
+            return sum;
         }
-        if ((available < 0 && availableBy < 0) || frozen < 0) {
-            throw overdrawn(holding, available, frozen);
+        if ((before >= 0 && sum < 0 && amount < 0) || frozen < 0) {
+            throw overdrawn(holding, sum, frozen);
         }
-        overflowed += (available < 0 ? 1 : 0) - (before < 0 ? 1 : 0);
+        long after = overflows.add(holding, before, amount);
+        overflowed += (after < 0 ? 1 : 0) - (before < 0 ? 1 : 0);
+        return after;
     }
 
     int overflowed() {
@@ -186,9 +187,8 @@ final class Holdings {
     }
 
     void onRestored() {
-        overflowed = (int) IntStream.rangeClosed(1, count())
-                .filter(holding -> available(holding) < 0)
-                .count();
+        overflowed = (int)
+                IntStream.rangeClosed(1, count()).filter(this::hasOverflowed).count();
     }
 
     private IllegalStateException overdrawn(int holding, long available, long frozen) {
@@ -198,7 +198,7 @@ final class Holdings {
                         available,
                         asset(holding),
                         frozen,
-                        available(holding),
+                        exactlyAvailable(holding),
                         frozen(holding)));
     }
 
@@ -206,7 +206,29 @@ final class Holdings {
         return pool.view(holding);
     }
 
+    /** What one order or transfer may take. That is all that is available, unless it {@link #hasOverflowed}. */
     long available(int holding) {
+        return usable(word(holding));
+    }
+
+    boolean hasOverflowed(int holding) {
+        return word(holding) < 0;
+    }
+
+    BigInteger exactlyAvailable(int holding) {
+        return overflows.exact(holding, word(holding));
+    }
+
+    /** The low 64 bits of what is available, for sums that wrap. */
+    long wrappedAvailable(int holding) {
+        return hasOverflowed(holding) ? exactlyAvailable(holding).longValue() : word(holding);
+    }
+
+    private long usable(long word) {
+        return word >= 0 ? word : overflows.usable(word);
+    }
+
+    private long word(int holding) {
         return pool.get(holding, AVAILABLE);
     }
 

@@ -26,7 +26,7 @@ final class OmsState {
 
     final Venue venue = new Venue(memory);
     final Accounts accounts = new Accounts(memory);
-    final Holdings holdings = new Holdings(memory, accounts);
+    final Holdings holdings = new Holdings(memory, accounts, venue);
     final OrderPages pages = new OrderPages(memory, accounts);
     final OpenOrders orders = new OpenOrders(memory, accounts, pages);
     final Amends amends = new Amends(memory.since(LAYOUT_OF_RULES_2), accounts, orders);

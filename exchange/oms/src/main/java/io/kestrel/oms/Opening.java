@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +97,25 @@ final class Opening {
         };
     }
 
+    /** Of a holding that is too large for one event, all parts but the last are written here. */
     private Change.Event balance(int holding) {
+        Holdings holdings = state.holdings;
+        long units = holdings.wrappedAvailable(holding) + holdings.frozen(holding);
+        if ((units < 0 || holdings.hasOverflowed(holding)) && state.venue.hasRules5()) {
+            BigInteger left = holdings.exactlyAvailable(holding).add(BigInteger.valueOf(holdings.frozen(holding)));
+            for (; left.bitLength() >= Long.SIZE; left = left.subtract(BigInteger.valueOf(Long.MAX_VALUE))) {
+                write(part(holding, Long.MAX_VALUE));
+            }
+            units = left.longValueExact();
+        }
+        return part(holding, units);
+    }
+
+    private Change.Event part(int holding, long units) {
         Holdings holdings = state.holdings;
         balances++;
         return new Change.OpeningBalance(
-                state.accounts.getInt(holdings.slot(holding), Accounts.ID),
-                holdings.asset(holding),
-                holdings.available(holding) + holdings.frozen(holding));
+                state.accounts.getInt(holdings.slot(holding), Accounts.ID), holdings.asset(holding), units);
     }
 
     private void write(Change.@Nullable Event event) {

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Pool;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -178,6 +179,9 @@ final class Queries {
                     return balances(page, true, accountId, asset - 1);
                 }
                 int holding = state.holdings.find(slot, asset);
+                if (state.holdings.hasOverflowed(holding)) {
+                    return tooLarge(accountId, asset, state.holdings.exactlyAvailable(holding));
+                }
                 if (holding != Pool.NONE) {
                     page.add(new Balance(
                             accountId, asset, state.holdings.available(holding), state.holdings.frozen(holding)));
@@ -185,6 +189,12 @@ final class Queries {
             }
         }
         return balances(page, false, 0, 0);
+    }
+
+    private static OmsReply tooLarge(int accountId, int asset, BigInteger available) {
+        return new OmsReply.Failed("account " + accountId + " has " + available + " units of asset " + asset
+                + " available, which is more than a list of balances can hold; an operator must withdraw at least "
+                + available.subtract(BigInteger.valueOf(Long.MAX_VALUE)));
     }
 
     /** In order, the assets after one that an account holds, and perhaps others. */

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Result;
-import io.kestrel.testkit.KnownBug;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverdraftTest {
     private static final List<Result.Kind> KINDS = List.of(Result.Kind.values());
     private static final int STEPS = 3_000;
+    private static final BigInteger MOST = BigInteger.valueOf(Long.MAX_VALUE);
 
     @Test
     void takingMoreThanAHoldingHasThrowsAndChangesNothing() {
@@ -59,10 +62,10 @@ class OverdraftTest {
         rich.cancel(bid);
         exchange.drain();
 
-        assertThat(rich.balance(0)).isEqualTo(new Balance(1, 0, Long.MIN_VALUE + 9, 0));
-        KnownBug.expectFailure(
-                "O24", () -> assertThat(rich.balance(0).available()).isPositive());
         TestOms oms = exchange.groupOf(1);
+        assertThat(refusalToList(oms))
+                .contains("has 9223372036854775817 units of asset 0")
+                .endsWith("at least 10");
         assertThat(oms.machine.alarms()).singleElement().asString().contains("1 balances have overflowed");
         if (restarts) {
             for (boolean replaced = false; !replaced; ) {
@@ -72,6 +75,71 @@ class OverdraftTest {
         }
         assertThat(rich.deposit(0, -10).balance(0)).isEqualTo(new Balance(1, 0, Long.MAX_VALUE, 0));
         assertThat(oms.machine.alarms()).isEmpty();
+    }
+
+    /** The first sale overflows under either rules. The later ones pass 2^64, where a word alone would look small again. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aBalanceIsKeptExactlyHoweverOftenItOverflows(int firstRules) {
+        Exchange exchange = Exchange.underRules(firstRules, 4, 1, 4);
+        exchange.groups.forEach(group -> group.apply(new OmsChange.SetSupplyCap(Long.MAX_VALUE)));
+        TestOms oms = exchange.groupOf(1);
+        TradingDesk rich =
+                new TradingDesk(oms, 1).deposit(0, Long.MAX_VALUE).deposit(1, 3).logIn(0);
+        for (int buyer = 2; buyer <= 4; buyer++) {
+            rich.sell(1, Long.MAX_VALUE, 1);
+            new TradingDesk(exchange.groupOf(buyer), buyer)
+                    .deposit(0, Long.MAX_VALUE)
+                    .logIn(0)
+                    .buy(1, Long.MAX_VALUE, 1);
+            exchange.drain();
+            assertThat(refusalToList(oms)).contains("has " + MOST.multiply(BigInteger.valueOf(buyer)) + " units");
+            exchange.startRules(5);
+        }
+        for (boolean replaced = false; !replaced; ) {
+            replaced = oms.stepSnapshot(1 << 16);
+        }
+        long bid = rich.buy(1, 7, 1);
+        exchange.drain();
+        assertThat(rich.openOrders()).containsExactly(bid);
+        assertThat(oms.change(new OmsChange.Transfer("more", List.of(new OmsChange.Movement(1, 0, 1)))))
+                .isInstanceOf(OmsReply.Failed.class);
+
+        for (int left = 3; left > 0; left--) {
+            assertThat(oms.machine.alarms()).hasSize(1);
+            assertThat(refusalToList(oms))
+                    .endsWith("at least "
+                            + MOST.multiply(BigInteger.valueOf(left)).subtract(BigInteger.valueOf(7)));
+            rich.deposit(0, -Long.MAX_VALUE);
+        }
+        assertThat(rich.balance(0)).isEqualTo(new Balance(1, 0, Long.MAX_VALUE - 7, 7));
+        assertThat(oms.machine.alarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20})
+    void anOpeningStatesAHoldingThatIsTooLargeInParts(long frozen) {
+        OmsState state = new OmsState();
+        state.venue.set(Venue.RULES_VERSION, 5);
+        int holding = state.holdings.open(state.accounts.open(1), 0);
+        state.holdings.credit(holding, Long.MAX_VALUE);
+        state.holdings.freeze(holding, frozen);
+        state.holdings.credit(holding, 10);
+        TestStream changes = new TestStream();
+
+        new Opening(state, new ChangeWriter(state, changes, new TestStream()), group -> 0)
+                .start(Change.Cause.RESTORE, 1);
+
+        assertThat(TestStream.decode(changes.block(0, changes.lastId()), Change.CODEC::read))
+                .map(Change::event)
+                .endsWith(
+                        new Change.OpeningBalance(1, 0, Long.MAX_VALUE),
+                        new Change.OpeningBalance(1, 0, 10),
+                        new Change.OpeningEnded(2));
+    }
+
+    private static String refusalToList(TestOms oms) {
+        return oms.query(OmsCall.GetBalances.of(1), OmsReply.Failed.class).cause();
     }
 
     /** After a loss, matching's books may have nothing to do with this group's orders. */

@@ -11,6 +11,7 @@ import io.kestrel.operations.NewLedgers;
 import io.kestrel.operations.NodeProcess;
 import io.kestrel.protocol.Asset;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -89,13 +90,13 @@ final class LedgerCommands {
                     line.price(),
                     line.quantity(),
                     line.order(),
-                    line.units() == 0 ? "" : new Amount(line.asset(), line.units()),
+                    line.units() == 0 ? "" : new Amount(line.asset(), BigInteger.valueOf(line.units())),
                     new Amount(line.asset(), line.balance()),
                     line.balance());
         }
 
         /** Not text, whose leading minus would be guarded as a formula's. */
-        private record Amount(Asset asset, long units) {
+        private record Amount(Asset asset, BigInteger units) {
             @Override
             public String toString() {
                 return asset.amount(units);

@@ -17,7 +17,8 @@ import io.kestrel.stream.Receiver;
 import java.util.concurrent.CompletableFuture;
 
 /** Fills a stream on {@code bus-1} up to so many messages of one byte, with a publish key. */
-record GuestPublisher(Receiver bus, int messages, int content, CompletableFuture<Long> held) implements Receiver.Session {
+record GuestPublisher(Receiver bus, int messages, int content, CompletableFuture<Long> held)
+        implements Receiver.Session {
     static void publish(Cluster cluster, String stream, int messages) {
         publish(cluster, stream, messages, 0);
     }

@@ -48,7 +48,8 @@ final class GuestCommits {
         }
         Consumer<BusCall.Cursors> reply = answer -> send.accept(BusCall.Cursors.CODEC.encode(answer));
         if (!(call instanceof BusCall.Commit commit) || commit.id() <= 0) {
-            next.submit(session, command, answer -> onOpened(session, call, BusCall.Cursors.CODEC.decode(answer), reply));
+            next.submit(
+                    session, command, answer -> onOpened(session, call, BusCall.Cursors.CODEC.decode(answer), reply));
         } else if (commit.read().id() >= commit.id()) {
             Runnable pass = () -> next.submit(session, BusCall.CODEC.encode(commit), send);
             // The consumer may have read from a follower what this member has yet to apply.
@@ -80,9 +81,10 @@ final class GuestCommits {
 
     private void check(Session session, BusCall.Commit commit, Runnable pass, Consumer<BusCall.Cursors> reply) {
         Position read = commit.read();
-        Runnable refuse = () -> reply.accept(BusCall.Cursors.failed(commit.stream() + " does not hold the messages that "
-                + commit.consumer() + " has read through ID " + read.id()
-                + ", so the bus has lost them; nothing was committed. Open the consumer again"));
+        Runnable refuse =
+                () -> reply.accept(BusCall.Cursors.failed(commit.stream() + " does not hold the messages that "
+                        + commit.consumer() + " has read through ID " + read.id()
+                        + ", so the bus has lost them; nothing was committed. Open the consumer again"));
         MessageBuffer buffer = buffers.find(commit.stream());
         if (buffer == null || read.id() > buffer.lastId()) {
             refuse.run();
@@ -110,7 +112,8 @@ final class GuestCommits {
     /** {@code done} gets nothing if the position is trimmed. */
     private void look(Session session, MessageBuffer buffer, long id, Consumer<Optional<Position>> done) {
         if (!session.isClosed()) {
-            lookups.computeIfAbsent(session, unused -> new ArrayDeque<>()).add(new Lookup(new Cursor(buffer, id), done));
+            lookups.computeIfAbsent(session, unused -> new ArrayDeque<>())
+                    .add(new Lookup(new Cursor(buffer, id), done));
         }
     }
 

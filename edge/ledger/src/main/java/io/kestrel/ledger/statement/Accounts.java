@@ -7,18 +7,18 @@ import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Trade;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One period's balances and names, as far as it has been replayed. It turns what happens into entries. */
 final class Accounts {
     final Period period;
 
-    /** By holding. An absent one is zero. */
-    final Long2LongHashMap balances = new Long2LongHashMap(0);
+    final Balances balances = new Balances();
 
     private final Consumer<Entry> entries;
     private final Int2ObjectHashMap<Asset> assets = new Int2ObjectHashMap<>();
@@ -31,15 +31,6 @@ final class Accounts {
         this.period = period;
         this.entries = entries;
         listings = new PeriodListings(period);
-    }
-
-    static void add(Long2LongHashMap balances, long holding, long units) {
-        long sum = balances.get(holding) + units;
-        if (sum == 0) {
-            balances.remove(holding);
-        } else {
-            balances.put(holding, sum);
-        }
     }
 
     Asset asset(int id) {
@@ -65,7 +56,7 @@ final class Accounts {
         } else if (event instanceof Change.Listed listed) {
             listings.add(listed);
         } else if (event instanceof Change.OpeningBalance balance) {
-            add(balances, Entry.holding(balance.account(), balance.asset()), balance.units());
+            balances.addUnsigned(Entry.holding(balance.account(), balance.asset()), balance.units());
         } else if (event instanceof Change.Transferred moved) {
             var reason = new Entry.Reason(moved.units() < 0 ? Entry.Kind.WITHDRAWAL : Entry.Kind.DEPOSIT, moved.key());
             enter(change.timeMs(), moved.account(), moved.asset(), moved.units(), () -> reason);
@@ -111,26 +102,28 @@ final class Accounts {
      */
     long enterOpening(@Nullable Accounts before) {
         Accounts old = before == null ? this : before;
-        var differences = new Long2LongHashMap(balances);
-        if (before != null) {
-            before.balances.forEachLong((holding, units) -> add(differences, holding, -units));
-        }
-        differences.forEachLong((holding, units) -> {
-            if (balances.get(holding) != 0 && asset(Entry.asset(holding)).equals(old.asset(Entry.asset(holding)))) {
-                correct(this, holding, units);
+        Balances earlier = before == null ? new Balances() : before.balances;
+        Set<Long> differing = balances.holdingsThatDifferFrom(earlier);
+        for (long holding : differing) {
+            BigInteger units = balances.get(holding);
+            if (units.signum() != 0 && asset(Entry.asset(holding)).equals(old.asset(Entry.asset(holding)))) {
+                correct(this, holding, units.subtract(earlier.get(holding)));
             } else {
                 // The asset's number may have come to mean something else, or the account to be another group's.
-                correct(old, holding, -old.balances.get(holding));
-                correct(this, holding, balances.get(holding));
+                correct(old, holding, earlier.get(holding).negate());
+                correct(this, holding, units);
             }
-        });
-        return differences.size();
+        }
+        return differing.size();
     }
 
-    private void correct(Accounts of, long holding, long units) {
-        if (units != 0) {
+    /** It takes several entries if it is too large for one. */
+    private void correct(Accounts of, long holding, BigInteger units) {
+        for (BigInteger left = units; left.signum() != 0; ) {
+            long part = left.bitLength() < Long.SIZE ? left.longValue() : left.signum() * Long.MAX_VALUE;
             entries.accept(
-                    new Entry(period.start.timeMs(), holding, of, units, () -> new Entry.Reason(period.kind, "")));
+                    new Entry(period.start.timeMs(), holding, of, part, () -> new Entry.Reason(period.kind, "")));
+            left = left.subtract(BigInteger.valueOf(part));
         }
     }
 
@@ -155,12 +148,12 @@ final class Accounts {
 
     private void enter(long timeMs, int account, int asset, long units, Supplier<Entry.Reason> reason) {
         long holding = Entry.holding(account, asset);
-        add(balances, holding, units);
+        balances.add(holding, units);
         entries.accept(new Entry(timeMs, holding, this, units, reason));
     }
 
     private boolean covers(int account, int asset, long units) {
-        return !period.accounts.contains(account) || balances.get(Entry.holding(account, asset)) >= units;
+        return !period.accounts.contains(account) || balances.covers(Entry.holding(account, asset), units);
     }
 
     private static String times(long count, String step) {

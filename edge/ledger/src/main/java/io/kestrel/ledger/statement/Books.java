@@ -10,7 +10,10 @@ import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every account's present balances, from the record alone: its group's last opening, plus later transfers and trades. */
+/**
+ * Every account's present balances, from the record alone: its group's last opening, plus later transfers and trades. They are for
+ * comparing, and wrap at 64 bits.
+ */
 public final class Books {
     private final List<Long2LongHashMap> groups = new ArrayList<>();
     private final List<Correction> corrections = new ArrayList<>();
@@ -39,7 +42,7 @@ public final class Books {
             if (lack != null) {
                 throw new KestrelException(lack.text());
             }
-            books.groups.add(requireNonNull(replay.accounts()).balances);
+            books.groups.add(requireNonNull(replay.accounts()).balances.wrapped);
         }
         return books;
     }

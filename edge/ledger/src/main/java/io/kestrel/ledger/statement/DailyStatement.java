@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import java.math.BigInteger;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 
 /** A day of each holding: its opening balance, its entries and its closing balance. */
 public final class DailyStatement {
@@ -49,7 +49,7 @@ public final class DailyStatement {
             String quantity,
             String order,
             long units,
-            long balance) {}
+            BigInteger balance) {}
 
     public DailyStatement(LocalDate date, ZoneId zone, Instant now, Consumer<Line> out) {
         this.day = new GroupDay.Day(
@@ -101,9 +101,9 @@ public final class DailyStatement {
     private record Attempt(boolean written, String doubt) {}
 
     private Attempt writeUnlessInDoubt(RecordSource record, List<Outline> outlines, int account, boolean mayStopShort) {
-        var openings = new Long2LongHashMap(0);
+        var openings = new Balances();
         try (SortedEntries entries = new SortedEntries()) {
-            Consumer<Entry> earlier = only(account, entry -> Accounts.add(openings, entry.holding(), entry.units()));
+            Consumer<Entry> earlier = only(account, entry -> openings.add(entry.holding(), entry.units()));
             List<Replay> takers = day.isFinished() || outlines.size() == 1 ? List.of() : replays(record, outlines);
             List<GroupDay> groups = outlines.stream()
                     .map(group -> new GroupDay(
@@ -164,8 +164,8 @@ public final class DailyStatement {
                 .orElseThrow());
     }
 
-    private static long[] holdings(Long2LongHashMap openings, SortedEntries entries) {
-        return Stream.concat(openings.keySet().stream(), entries.holdings().stream())
+    private static long[] holdings(Balances openings, SortedEntries entries) {
+        return Stream.concat(openings.holdings(), entries.holdings().stream())
                 .mapToLong(Long::longValue)
                 .sorted()
                 .distinct()
@@ -180,16 +180,17 @@ public final class DailyStatement {
                 .orElseThrow();
     }
 
-    private void write(long holding, long opening, SortedEntries entries, List<GroupDay> groups) throws SQLException {
+    private void write(long holding, BigInteger opening, SortedEntries entries, List<GroupDay> groups)
+            throws SQLException {
         int account = Entry.account(holding);
-        long balance = opening;
+        BigInteger balance = opening;
         Entry entry = entries.next(holding);
         Asset asset = (entry == null ? holder(account, groups) : entry.accounts()).asset(Entry.asset(holding));
         out.accept(midnight(account, asset, day.startMs(), "opening", balance));
         for (; entry != null; entry = entries.next(holding)) {
             asset = entry.accounts().asset(Entry.asset(holding));
             Entry.Reason reason = entry.reason().get();
-            balance += entry.units();
+            balance = balance.add(BigInteger.valueOf(entry.units()));
             out.accept(new Line(
                     account,
                     asset,
@@ -206,7 +207,7 @@ public final class DailyStatement {
         out.accept(midnight(account, asset, day.endMs(), "closing", balance));
     }
 
-    private static Line midnight(int account, Asset asset, long timeMs, String kind, long balance) {
+    private static Line midnight(int account, Asset asset, long timeMs, String kind, BigInteger balance) {
         return new Line(account, asset, Instant.ofEpochMilli(timeMs), kind, "", "", "", "", "", 0, balance);
     }
 }

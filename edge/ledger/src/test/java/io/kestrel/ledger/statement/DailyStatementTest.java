@@ -402,6 +402,29 @@ class DailyStatementTest {
         assertThat(monday()).isEqualTo(before);
     }
 
+    /** The first opening is as rules 4 wrote 2^63 + 2, and the second as rules 5 write 2^64. */
+    @Test
+    void aBalanceThatDoesNotFitInALongIsStatedExactly() {
+        groups = 1;
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, Long.MIN_VALUE + 2));
+        transfer(NOON + 1, "out", -10);
+        var most = new Change.OpeningBalance(1, USD, Long.MAX_VALUE);
+        open(1, NOON + 2, Change.Cause.RESTORE, 0, most, most, new Change.OpeningBalance(1, USD, 2));
+        close(NOON + 2 * DAY_MS);
+
+        assertThat(monday())
+                .containsExactly(
+                        "1 USD opening 0.00",
+                        "1 USD brought_forward 92233720368547758.07 92233720368547758.07",
+                        "1 USD brought_forward 0.03 92233720368547758.10",
+                        "1 USD withdrawal out -0.10 92233720368547758.00",
+                        "1 USD restore 92233720368547758.07 184467440737095516.07",
+                        "1 USD restore 0.09 184467440737095516.16",
+                        "1 USD closing 184467440737095516.16");
+        assertThat(statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1))
+                .containsExactly("1 USD opening 184467440737095516.16", "1 USD closing 184467440737095516.16");
+    }
+
     @Test
     void aRestoreMayGiveAnAssetsNumberToAnotherAndAnAccountToAnotherGroup() {
         open(1, NOON, Change.Cause.START, 0);

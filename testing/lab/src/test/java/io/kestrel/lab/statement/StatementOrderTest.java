@@ -87,7 +87,7 @@ class StatementOrderTest {
         for (int day = 0; day <= DAYS + 1; day++) {
             List<Line> lines = read(FIRST.plusDays(day), floor.ledger(stream -> 0));
             assertThat(lines).isEqualTo(printed.getOrDefault(FIRST.plusDays(day), lines));
-            assertThat(lines).allMatch(line -> line.balance() >= 0);
+            assertThat(lines).allMatch(line -> line.balance().signum() >= 0);
             lines.stream()
                     .filter(line -> line.asset().id() == 0 && line.units() != 0)
                     .forEach(line -> note(listed, line.account(), line.reference()));
