@@ -16,6 +16,7 @@ Only the last option was built. The others were rejected by reasoning, so they h
 change that the sender had not seen. A restriction is dropped only if that change was an easing. A plain compare-and-set was the first
 idea, but with two groups that queue `cancel-only` and then `halt` during an outage, it drops the halt. Always applying a halt was the
 second, but then a group that returns hours later halts a venue that has been resumed.
+A resume is an easing [even where the books are open](bug-o25-quiet-group-misses-a-state.md#two-more-cases).
 
 **A halt has two steps.** With one, the first group's directive cancels the other groups' orders that are on their way, in every
 ordinary halt. A record of requests and results cannot explain those cancels, and an amend would cost its order. So the command first

@@ -24,7 +24,12 @@ public sealed interface Directive {
 
     /** The same for a state that its sender had before matching could know of it. It always applies, but eases nothing. */
     @Tag(1 << 3 | TAG_BITS)
-    record Restrict(int instrument, TradingState state, long place) implements Directive {}
+    record Restrict(int instrument, TradingState state, long place) implements Directive {
+        /** One that restricts nothing changes neither the state nor its version, and is sent for its answer. */
+        public boolean onlyAsks() {
+            return state == TradingState.OPEN;
+        }
+    }
 
     /** Has the effect of {@link #PROTECTED} on an account's earlier orders. */
     @Tag(2 << 3 | TAG_BITS)

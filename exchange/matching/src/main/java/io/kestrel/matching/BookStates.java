@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  *
  * <p>Any order-management group may ask for a change, and may have been away since it asked. So a change is dropped if it would
  * undo one that its sender had not seen. A group's own changes come in order, and count as seen.
+ *
+ * <p>A resume counts as an easing even where the books are open: the halt that it ends may be on its way, or may have closed only
+ * some group's admission.
  */
 @SuppressWarnings("EnumOrdinal") // Stored as on the wire.
 final class BookStates {
@@ -66,39 +69,49 @@ final class BookStates {
     /** Returns whether there is a new version. */
     boolean set(Directive.SetState wish, int omsGroup, long sequence) {
         int row = rows.find(wish.instrument(), 0);
+        TradingState before = stateOf(wish.instrument());
+        boolean resumes = wish.state() == TradingState.OPEN;
+        boolean eases = resumes || before.isStricterThan(wish.state());
         long mustHaveSeen;
-        if (stateOf(wish.instrument()).isStricterThan(wish.state())) {
+        if (eases) {
             mustHaveSeen = rows.get(row, rows.get(row, SET_BY) == omsGroup ? OTHERS_VERSION : VERSION);
         } else {
             mustHaveSeen = rows.get(row, EASED_BY) == omsGroup ? 0 : rows.get(row, EASED_VERSION);
         }
-        return wish.seenVersion() >= mustHaveSeen && write(wish.instrument(), wish.state(), omsGroup, sequence);
+        boolean informed = wish.seenVersion() >= mustHaveSeen;
+        // A resume of open books undoes nothing here, and its sender will take it as made, so the others must hear of
+        // it.
+        if (!informed && !(resumes && before == TradingState.OPEN)) {
+            return false;
+        }
+        write(wish.instrument(), wish.state(), eases && informed, omsGroup, sequence);
+        return true;
     }
 
     /** Returns whether there is a new version. */
     boolean restrict(Directive.Restrict wish, int omsGroup, long sequence) {
-        return write(wish.instrument(), wish.state().stricter(stateOf(wish.instrument())), omsGroup, sequence);
+        if (wish.onlyAsks()) {
+            return false;
+        }
+        write(wish.instrument(), wish.state().stricter(stateOf(wish.instrument())), false, omsGroup, sequence);
+        return true;
     }
 
     /** A restriction that is repeated gets a new version too, so that an easing which is still on its way cannot undo it. */
-    private boolean write(int instrument, TradingState state, int omsGroup, long sequence) {
+    private void write(int instrument, TradingState state, boolean eases, int omsGroup, long sequence) {
         TradingState before = stateOf(instrument);
-        if (before == TradingState.OPEN && state == TradingState.OPEN) {
-            return false;
-        }
         int row = rows.findOrInsert(instrument, 0);
         if (rows.get(row, SET_BY) != omsGroup) {
             rows.set(row, OTHERS_VERSION, rows.get(row, VERSION));
             rows.set(row, SET_BY, omsGroup);
         }
-        if (before.isStricterThan(state)) {
+        if (eases) {
             rows.set(row, EASED_VERSION, sequence);
             rows.set(row, EASED_BY, omsGroup);
         }
         rows.set(row, STATE, state.ordinal());
         rows.set(row, VERSION, sequence);
-        restricted.add(0, before == TradingState.OPEN ? 1 : state == TradingState.OPEN ? -1 : 0);
-        return true;
+        restricted.add(0, (before == TradingState.OPEN ? 1 : 0) - (state == TradingState.OPEN ? 1 : 0));
     }
 
     private TradingState stateOf(int instrument) {

@@ -105,14 +105,15 @@ public final class ReferenceMatcher {
     /** Applies an order-management group's directive, which has no results. */
     public void follow(long sequence, int omsGroup, Directive directive) {
         if (directive instanceof Directive.SetState wish) {
-            boolean eases = state(wish.instrument()).isStricterThan(wish.state());
+            boolean resumes = wish.state() == TradingState.OPEN;
+            boolean eases = resumes || state(wish.instrument()).isStricterThan(wish.state());
             boolean undoesUnseen = settings.getOrDefault(wish.instrument(), List.of()).stream()
                     .anyMatch(old ->
                             old.omsGroup != omsGroup && old.sequence > wish.seenVersion() && (eases || old.eased));
-            if (!undoesUnseen && (eases || wish.state() != TradingState.OPEN)) {
-                set(wish.instrument(), new Setting(wish.state(), sequence, omsGroup, eases));
+            if (!undoesUnseen || (resumes && state(wish.instrument()) == TradingState.OPEN)) {
+                set(wish.instrument(), new Setting(wish.state(), sequence, omsGroup, eases && !undoesUnseen));
             }
-        } else if (directive instanceof Directive.Restrict wish) {
+        } else if (directive instanceof Directive.Restrict wish && !wish.onlyAsks()) {
             set(
                     wish.instrument(),
                     new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false));

@@ -85,11 +85,11 @@ final class MatchingLink {
 
     /** After a listing, which may have given a matching group its first instrument. */
     void openNewStreams() {
-        List<Integer> added = state.venue.matchingGroups().stream()
-                .filter(group -> orders[group] == null)
-                .toList();
+        boolean added = state.venue.matchingGroups().stream().anyMatch(group -> orders[group] == null);
         openStreams();
-        added.forEach(states::handOverVenue);
+        if (added) {
+            states.passOnVenue();
+        }
     }
 
     void direct(int group, Directive directive) {

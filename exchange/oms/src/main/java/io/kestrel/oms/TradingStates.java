@@ -35,6 +35,9 @@ final class TradingStates {
     private final LongArray timesAsked;
     private final LongArray highestVersions;
 
+    /** Whether the venue's state is to be passed on once every matching group has answered. */
+    private final LongArray passingOn;
+
     TradingStates(OmsState state, MatchingLink matching) {
         venue = state.venue;
         sent = state.sent;
@@ -44,6 +47,7 @@ final class TradingStates {
         lastDecided = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         timesAsked = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         highestVersions = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
+        passingOn = state.sinceRules5.array(1);
     }
 
     /** Asks for the state that a listed instrument, or the venue for 0, has here. */
@@ -52,10 +56,13 @@ final class TradingStates {
             return;
         }
         for (int group : instrument == 0 ? venue.matchingGroups() : List.of(venue.matchingGroup(instrument))) {
-            long seen = cache.get(cache.find(instrument, group), VERSION);
-            matching.direct(
-                    group, new Directive.SetState(instrument, venue.state(instrument), seen, note(instrument, group)));
+            ask(instrument, venue.state(instrument), group);
         }
+    }
+
+    private void ask(int instrument, TradingState state, int group) {
+        long seen = versionIn(instrument, group);
+        matching.direct(group, new Directive.SetState(instrument, state, seen, note(instrument, state, group)));
     }
 
     /** It changes no state here, so a late copy of the call does no harm. */
@@ -67,42 +74,94 @@ final class TradingStates {
 
     /** Gives a matching group the restrictions that date from before it, or this group, had the fifth rules. */
     void handOver(int group) {
-        handOverVenue(group);
+        if (passingOn.get(0) != 0 || !owners().isEmpty()) {
+            passOnVenue();
+        } else {
+            handOverVenue(group);
+        }
         venue.listed
                 .after(0)
                 .filter(instrument -> venue.matchingGroup(instrument) == group)
                 .forEach(instrument -> restrict(instrument, group));
     }
 
-    /** For a group that has its first instrument, and after a restore has halted the venue here. */
+    /** For a state that began here: under older rules, or in a restore. */
     void handOverVenue(int group) {
         restrict(0, group);
     }
 
+    /**
+     * Gives the venue's state to the matching groups that have none yet. The copy here may be stale, so every group is asked
+     * first, and what is passed on is their answer.
+     */
+    void passOnVenue() {
+        if (venue.hasRules5() && venue.state(0) != TradingState.OPEN && passingOn.get(0) == 0) {
+            passingOn.set(0, 1);
+            for (int group : venue.matchingGroups()) {
+                matching.direct(group, new Directive.Restrict(0, TradingState.OPEN, nextPlace(group)));
+            }
+        }
+    }
+
+    private void passOnIfAnswered() {
+        if (passingOn.get(0) == 0 || venue.matchingGroups().stream().anyMatch(this::isAwaited)) {
+            return;
+        }
+        passingOn.set(0, 0);
+        List<Integer> owners = owners();
+        TradingState state = owners.stream()
+                .map(this::venueIn)
+                .reduce(TradingState::stricter)
+                .orElse(venue.state(0));
+        for (int group : venue.matchingGroups()) {
+            if (!owners.contains(group) && state.stricter(venueIn(group)) != TradingState.OPEN) {
+                ask(0, state, group);
+            }
+        }
+    }
+
+    /** The matching groups that are known to have a state for the venue. */
+    private List<Integer> owners() {
+        return venue.matchingGroups().stream()
+                .filter(group -> versionIn(0, group) != 0)
+                .toList();
+    }
+
     private void restrict(int instrument, int group) {
         if (venue.hasRules5() && venue.state(instrument) != TradingState.OPEN && !isAsking(instrument, group)) {
-            matching.direct(
-                    group, new Directive.Restrict(instrument, venue.state(instrument), note(instrument, group)));
+            TradingState state = venue.state(instrument);
+            matching.direct(group, new Directive.Restrict(instrument, state, note(instrument, state, group)));
         }
     }
 
     /** Returns the place that the next message to the group will have. */
-    private long note(int instrument, int group) {
-        long place = sentTo(group) + 1;
+    private long note(int instrument, TradingState state, int group) {
+        long place = nextPlace(group);
         int row = cache.findOrInsert(instrument, group);
-        cache.set(row, STATE, venue.state(instrument).ordinal());
+        cache.set(row, STATE, state.ordinal());
         cache.set(row, ASKED, place);
+        return place;
+    }
+
+    private long nextPlace(int group) {
+        long place = sentTo(group) + 1;
         lastAsked.set(group, place);
         timesAsked.add(group, 1);
         return place;
     }
 
     void onNotice(int group, Notice.State notice) {
+        adopt(group, notice);
+        passOnIfAnswered();
+    }
+
+    private void adopt(int group, Notice.State notice) {
         int instrument = notice.instrument();
         lastDecided.set(group, Math.max(lastDecided.get(group), notice.answers()));
         highestVersions.set(group, Math.max(highestVersions.get(group), notice.version()));
         int row = cache.findOrInsert(instrument, group);
-        boolean isNews = notice.answers() != 0 || notice.version() > cache.get(row, VERSION);
+        boolean decidesWish = notice.answers() != 0 && notice.answers() == cache.get(row, ASKED);
+        boolean isNews = decidesWish || notice.version() > cache.get(row, VERSION);
         cache.set(row, VERSION, notice.version());
         if (!isNews || isAsking(instrument, group)) {
             return;
@@ -122,8 +181,9 @@ final class TradingStates {
 
     /** A group under older rules has committed the next messages. It decides nothing, so what was asked stands here. */
     void onPassedOver(int group, int count) {
-        if (lastAsked.get(group) > lastDecided.get(group)) {
+        if (isAwaited(group)) {
             lastDecided.set(group, sent.lastAnswered(group) + count);
+            passOnIfAnswered();
         }
     }
 
@@ -133,11 +193,19 @@ final class TradingStates {
     }
 
     OmsReply.Matching describe(int group) {
-        long confirmed = lastAsked.get(group) > lastDecided.get(group)
+        long confirmed = isAwaited(group)
                 ? Math.min(lastDecided.get(group), sent.lastAnswered(group))
                 : sent.lastAnswered(group);
         TradingState state = venue.hasRules5() ? venueIn(group) : venue.state(0);
         return new OmsReply.Matching(group, sentTo(group), confirmed, state, highestVersions.get(group));
+    }
+
+    private boolean isAwaited(int group) {
+        return lastAsked.get(group) > lastDecided.get(group);
+    }
+
+    private long versionIn(int instrument, int group) {
+        return cache.get(cache.find(instrument, group), VERSION);
     }
 
     private boolean isAsking(int instrument, int group) {

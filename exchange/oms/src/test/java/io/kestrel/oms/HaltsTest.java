@@ -108,8 +108,8 @@ class HaltsTest {
     void aMatchingGroupThatGetsItsFirstInstrumentInAHaltIsHalted() {
         exchange = new Exchange(1, 2, 4, List.of(new Instrument(1, "A", "1", "1", 1)));
         set(1, 0, TradingState.HALTED);
-        oms(1).apply(new OmsChange.ListInstruments(List.of(new Instrument(2, "B", "1", "1", 2))));
-        exchange.drain();
+        listInSecondMatchingGroup(oms(1));
+        settle();
         assertThat(oms(1).venue().matching())
                 .hasSize(2)
                 .allMatch(group -> group.state() == TradingState.HALTED && group.version() > 0);
@@ -137,11 +137,115 @@ class HaltsTest {
         missResume(0);
 
         meet(2);
-        for (TestOms oms : exchange.groups) {
-            oms.apply(new OmsChange.ListInstruments(List.of(new Instrument(2, "B", "1", "1", 2))));
+        exchange.groups.forEach(HaltsTest::listInSecondMatchingGroup);
+        settle();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupThatListsBeforeItHearsOfAResumeDoesNotSpreadItsHalt(boolean matchingStartsLate) {
+        exchange = Exchange.underRules(4, 2, 2, 4, List.of(new Instrument(1, "A", "1", "1", 1)));
+        exchange.groups.forEach(oms -> oms.startRules(5));
+        exchange.matcher(1).startRules(5, 1);
+        if (!matchingStartsLate) {
+            exchange.matcher(2).startRules(5, 1);
         }
+        haltWithOneMatchingGroup();
+        set(1, 0, TradingState.OPEN);
+        exchange.match(oms(1), 1, ALL);
+        exchange.deliver("receipts-1-1", oms(1), ALL);
+
+        exchange.groups.forEach(HaltsTest::listInSecondMatchingGroup);
+        exchangeWith(2);
+        exchange.matcher(2).startRules(5, 1);
+        exchangeWith(2);
+        exchangeWith(2);
+        assertThat(listing(1).state()).isEqualTo(TradingState.OPEN);
+        settle();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void aHaltThatIsOnItsWayToANewMatchingGroupUndoesNoResume() {
+        exchange = new Exchange(2, 2, 4, List.of(new Instrument(1, "A", "1", "1", 1)));
+        haltWithOneMatchingGroup();
+        exchange.groups.forEach(HaltsTest::listInSecondMatchingGroup);
+        set(1, 0, TradingState.OPEN);
+        for (int group = 1; group <= 2; group++) {
+            exchange.match(oms(2), group, ALL);
+            exchange.deliver("receipts-" + group + "-2", oms(2), ALL);
+        }
+        settle();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void aHaltFromBeforeAnyListingReachesMatchingUnlessItHasBeenEnded() {
+        exchange = new Exchange(2, 1, 4, List.of());
+        OmsChange list = new OmsChange.ListInstruments(List.of(new Instrument(1, "A", "1", "1", 1)));
+        set(1, 0, TradingState.HALTED);
+        set(2, 0, TradingState.HALTED);
+        oms(1).apply(list);
+        for (int step = 0; step < 2; step++) {
+            exchange.match(oms(1), 1, ALL);
+            exchange.deliver("receipts-1-1", oms(1), ALL);
+        }
+        assertThat(oms(1).venue().matching())
+                .singleElement()
+                .matches(group -> group.state() == TradingState.HALTED && group.version() > 0);
+
+        set(1, 0, TradingState.OPEN);
+        oms(2).apply(list);
+        settle();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aResumeEndsAHaltThatClosedOnlyAnotherGroupsAdmission(int instrument) {
+        TradingDesk known = desk(2);
+        known.buy(1, 5, 1);
+        known.buy(2, 5, 1);
+        exchange.drain();
+        oms(2).apply(new OmsChange.SetTrading(instrument, TradingState.HALTED, true));
+        set(1, instrument, TradingState.OPEN);
         exchange.drain();
         assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void soDoesAResumeWhoseSenderHasNotHeardOfTheLastOne() {
+        set(2, 0, TradingState.OPEN);
+        exchange.drain();
+        oms(2).apply(new OmsChange.SetTrading(0, TradingState.HALTED, true));
+        set(1, 0, TradingState.OPEN);
+        exchange.drain();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    @Test
+    void aHaltThatOnlyALateGroupHadUndoesNoLaterResume() {
+        set(2, 0, TradingState.HALTED);
+        set(1, 0, TradingState.OPEN);
+        exchange.drain();
+        assertEverywhere(TradingState.OPEN);
+    }
+
+    private void haltWithOneMatchingGroup() {
+        set(1, 0, TradingState.HALTED);
+        set(2, 0, TradingState.HALTED);
+        exchangeWith(1);
+    }
+
+    private static void listInSecondMatchingGroup(TestOms oms) {
+        oms.apply(new OmsChange.ListInstruments(List.of(new Instrument(2, "B", "1", "1", 2))));
+    }
+
+    /** A hand-over takes a question and then a directive. */
+    private void settle() {
+        exchange.drain();
+        exchange.drain();
     }
 
     @Test
@@ -157,19 +261,19 @@ class HaltsTest {
         set(1, instrument, TradingState.HALTED);
         oms(2).apply(new OmsChange.SetTrading(instrument, TradingState.HALTED, true));
         set(1, instrument, TradingState.OPEN);
-        drainFirstMatchingGroup();
+        exchangeWith(1);
     }
 
     private void meet(int group) {
         assertThat(exchange.matcher(1).hasLeftOut(group)).isTrue();
         exchange.matcher(1).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(group)), 1);
         assertThat(exchange.matcher(1).hasLeftOut(group)).isFalse();
-        drainFirstMatchingGroup();
+        exchangeWith(1);
     }
 
-    private void drainFirstMatchingGroup() {
-        exchange.groups.forEach(oms -> exchange.match(oms, 1, ALL));
-        exchange.groups.forEach(oms -> exchange.deliver("receipts-1-" + oms.group, oms, ALL));
+    private void exchangeWith(int matchingGroup) {
+        exchange.groups.forEach(oms -> exchange.match(oms, matchingGroup, ALL));
+        exchange.groups.forEach(oms -> exchange.deliver("receipts-" + matchingGroup + "-" + oms.group, oms, ALL));
     }
 
     /** The digits are order-management groups, and m is matching. */

@@ -14,7 +14,6 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
-import io.kestrel.protocol.TradingState;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -139,16 +138,16 @@ public final class StreamCsv {
         if (directive instanceof Directive.Protect protect) {
             row.append(protect.account()).append(",0,protect,0,,,,,").append(protect.throughRequest());
         } else if (directive instanceof Directive.SetState set) {
-            state(row, set.state(), set.instrument());
+            state(row, label(set.state()), set.instrument());
         } else if (directive instanceof Directive.Restrict restrict) {
-            state(row, restrict.state(), restrict.instrument());
+            state(row, restrict.onlyAsks() ? "ask" : label(restrict.state()), restrict.instrument());
         } else {
             throw new NoOtherCase(directive);
         }
     }
 
-    private void state(StringBuilder row, TradingState state, int instrument) {
-        row.append("0,0,").append(label(state)).append(',').append(instrument).append(",,,,,");
+    private void state(StringBuilder row, String action, int instrument) {
+        row.append("0,0,").append(action).append(',').append(instrument).append(",,,,,");
     }
 
     @EveryField(
