@@ -31,6 +31,10 @@ was late at the gateway and late again at the log got through.
 `theLogonOfAClientThatHasGoneOustsNobody`, `theLateLogonOfASilentClientOustsNobody` and `aTakeOverThatFollowsTheAnswerToAnotherNeedsOneConnectionEvenAtAnIdleGateway`.
 Its `aTakeOverThatIsLateAtItsGatewayAndAgainAtTheLogOustsNobody` was seen to fail with the third fix. It replaces a test of the state machine alone, whose login no gateway now sends.
 
+**After a forced admission** the stream may be shorter than what a gateway had read, so its history overstated, and a late logon on a connection from the outage ousted its successor
+(`ForcedTakeOverTest`, seen to fail). A gateway now forgets the history whenever it has to find the stream's end afresh. Doing so only if the end had fallen would miss a stream that has grown back.
+So a take-over whose connection opened in an outage of over 3 s may have to connect again. By reading, a login that a gateway passes on before it has noticed the loss can still carry the old ID.
+
 **What a gateway cannot see** is a delay before its own host had the connection, and on the text ports the kernel's tick of up to 10 ms.
 
 **Cost.** 50 ms for a logon that takes over; a reconnect that does not pays nothing. 128 KiB for each loop and group, and 50 small messages a second to an idle loop while reports flow.

@@ -19,6 +19,10 @@ final class FeedHistory {
         }
     }
 
+    void clear() {
+        count = 0;
+    }
+
     /** Zero if nothing is known from before then. */
     long lastIdBefore(long thenNs) {
         for (long step = count - 1; step >= Math.max(0, count - STEPS); step--) {

@@ -56,6 +56,11 @@ public final class Wiretap {
         fences.keySet().removeIf(name -> name.endsWith(" at " + group));
     }
 
+    /** A group that is recovered from a member which lagged gives the lost IDs to other messages. */
+    public void forget(String stream) {
+        streams.remove(stream);
+    }
+
     private void onFrame(SimLink link, DirectBuffer frame) {
         if (frame.getByte(0) >= NodeMessage.FIRST_TAG
                 && (groups.containsKey(link.local()) || groups.containsKey(link.remote()))) {
