@@ -141,7 +141,8 @@ final class ReportFeed implements Reading.Sink {
     private void follow(OmsReply reply) {
         if (reply instanceof OmsReply.Venue venue) {
             state = State.FOLLOWING;
-            // After a forced admission the IDs that were read here may name later reports, however long the stream is by now.
+            // After a forced admission the IDs that were read here may name later reports, however long the stream is
+            // by now.
             history.clear();
             lastId = venue.lastReportId();
             reading.start(lastId);

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter implements TraderPort {
     private static final long LOGON_MS = 5_000;
+    /** Until {@link #startPulse} nothing else notices a dead trader, and FIX first loads its session and replays reports. */
+    private static final long ANSWER_MS = 30_000;
+
     private static final long LINGER_MS = 2_000;
     private static final int MESSAGES_PER_TURN = 64;
     private static final long TURN_NS = 1_000_000;
@@ -123,6 +126,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         String refusal = channel.attr(TextServer.PLACE).get().logOn(identity);
         if (refusal.isEmpty()) {
             session = closed ? null : server.sessions().logOn(identity, logon, this, openedNs);
+            unlessGoneWithin(ANSWER_MS, () -> {
+                if (pulse == null && !inputEnded) {
+                    end(CloseCause.UNAVAILABLE, "the logon could not be answered in time");
+                }
+            });
         } else {
             end(CloseCause.UNAVAILABLE, refusal);
         }

@@ -9,6 +9,7 @@ import io.kestrel.config.Tuning;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Admissions;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One connection of a gateway whose pool of unread bytes is full. */
 class TextConnectionTest {
@@ -80,6 +83,31 @@ class TextConnectionTest {
             connection.pauseReads(false);
             connection.runTimers();
             assertThat(connection.socket.reads).isPositive();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogonThatIsNeverAnsweredIsClosed(boolean answered) {
+        withConnection(connection -> {
+            PortQuota quota = new PortQuota(1, 1, new Admissions(1_000));
+            connection.socket.attr(TextServer.PLACE).set(quota.enter("trader", () -> {}));
+            connection.logOn(
+                    "trade:1:1:"
+                            + connection
+                                    .server
+                                    .keys()
+                                    .issue(new Identity(Scope.TRADE, "1", 1))
+                                    .secret(),
+                    new TraderMessage.Logon(TraderMessage.VERSION, 1, true, false, 0, 0, false, 5_000));
+            connection.pass(29);
+            assertThat(connection.ends).isEmpty();
+            if (answered) {
+                connection.startPulse(5_000, () -> {});
+            }
+            connection.pass(2);
+
+            assertThat(connection.ends).isEqualTo(answered ? List.of() : List.of(CloseCause.UNAVAILABLE));
         });
     }
 
@@ -148,6 +176,12 @@ class TextConnectionTest {
         void runTimers() {
             server.sessions().timers().poll(server.loop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(20));
             giveTurns();
+        }
+
+        /** For the socket's timers alone. */
+        void pass(int seconds) {
+            socket.advanceTimeBy(seconds, TimeUnit.SECONDS);
+            socket.runScheduledPendingTasks();
         }
 
         private void giveTurns() {
