@@ -26,8 +26,7 @@ in whichever process wants the change, so names can be changed while publishing 
 **Cost.** A bus without a key can no longer register, and opens only while a leader publishes. Once a stock consumer is registered, every commit of offsets on that Kafka waits for the disk;
 that was not measured. An order's path is unchanged.
 
-**What is left,** by reading. If the log and Kafka both go back, the later changes are nowhere ([K22](bug-k21-k22-k23-two-losses-at-once.md)), and a name that was first used in them gets its plain group again.
-A Kafka that is put back from before the upgrade shows its old table, and a consumer that opens before the leader's next round believes it.
+**What is left,** by reading. If the log and Kafka both go back, the later changes are nowhere, so nothing is deleted until an operator has confirmed the list ([K21 and K22](bug-k21-k22-k23-two-losses-at-once.md)). A name that was first used in them gets its plain group again.
 An upgrade that was given up left another hole, [K24](bug-k24-second-upgrade-drops-a-consumer.md), which is fixed.
 
 **Tests.** `KafkaNamesTest`, `KafkaOldNamesTest`, `KafkaLostNamesTest`, `KafkaLostOffsetsTest`, `KafkaCursorTest`, `KafkaConsumersUpgradeTest`, and `KafkaClusterTest.noNameIsRegistered...`.

@@ -150,7 +150,7 @@ final class Interpreter {
             machine.startGeneration(head.startsGeneration());
         }
         revoked.addAll(head.revoked());
-        head.bookmarks().forEach(mark -> bookmarks.place(mark, false));
+        head.bookmarks().forEach(bookmarks::keep);
         head.registries().forEach(this::keep);
         head.senders().forEach(senders::keep);
         head.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));

@@ -358,7 +358,10 @@ public final class Publisher {
                 lacking.accept(0);
                 return;
             }
-            proposer.propose(new LogCommand.Bookmark(mark, afterGap), applied -> {
+            Bookmarks.Mark allowed = rules.getAsInt() < Bookmarks.RESERVING_SINCE_RULES
+                    ? new Bookmarks.Mark(mark.stream(), mark.id(), mark.offset())
+                    : mark;
+            proposer.propose(new LogCommand.Bookmark(allowed, afterGap), applied -> {
                 DirectBuffer reply = requireNonNull(applied.reply());
                 lacking.accept(new Reader().wrap(reply, 0, reply.capacity()).varint());
             });

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param owned false for the copy of Kafka's own table that rules 4 kept
  * @param deletedId the receiver may be deleting the messages through this one, so no new name starts before it
  * @param spentNames those whose first registration has ended
+ * @param completeIn the sender's {@linkplain io.kestrel.protocol.Epoch#life life} in which no name is known to be missing, or 0
  */
 public record Registry(
         String stream,
@@ -19,7 +20,8 @@ public record Registry(
         List<Name> names,
         @Since(5) boolean owned,
         @Since(5) long deletedId,
-        @Since(5) List<String> spentNames) {
+        @Since(5) List<String> spentNames,
+        @Since(5) long completeIn) {
     public static final Codec<Registry> CODEC = Codec.of(Registry.class);
     public static final int OWNED_SINCE_RULES = 5;
 
@@ -54,7 +56,7 @@ public record Registry(
     }
 
     public static Registry unowned(String stream, long version, List<Name> names) {
-        return new Registry(stream, version, names, false, 0, List.of());
+        return new Registry(stream, version, names, false, 0, List.of(), 0);
     }
 
     public Optional<Name> find(String consumer) {

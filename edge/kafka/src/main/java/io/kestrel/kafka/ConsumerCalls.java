@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,8 @@ final class ConsumerCalls {
     /** Without the senders it only confirms a name. */
     BusCall.Cursors register(String stream, String consumer, Duration timeout) {
         Registry cached = calls.retry(timeout, () -> cached(stream));
-        // During an upgrade no leader would answer, and the old table's names will all be taken over.
-        Registry names = !cached.owned() && cached.find(consumer).isPresent()
+        // The cluster's own consumers do not start from the position that this returns.
+        Registry names = !cached.owned() && cached.find(consumer).isPresent() && (BusCall.isReserved(consumer) || isUpgrading(stream, timeout))
                 ? cached
                 : senders == null
                         ? confirmed(stream, timeout)
@@ -56,6 +57,10 @@ final class ConsumerCalls {
         if (cached.find(consumer).filter(name -> name.javaClientOnly() == only).isEmpty()) {
             change(stream, timeout, registrar -> registrar.setJavaClientOnly(consumer, only));
         }
+    }
+
+    BusCall.Cursors confirmComplete(String stream, long life, Duration timeout) {
+        return describe(change(stream, timeout, registrar -> registrar.confirmComplete(life)), timeout);
     }
 
     BusCall.Cursors retire(String stream, String consumer, Duration timeout) {
@@ -113,6 +118,12 @@ final class ConsumerCalls {
         return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors, 0, before.holders());
     }
 
+    /** Kafka cannot say, since it also shows the old table if it has been put back from before the upgrade. */
+    private boolean isUpgrading(String stream, Duration timeout) {
+        SenderLog log = senders;
+        return log != null && !calls.retry(timeout, () -> retriable(() -> log.ownsNamesOf(stream)));
+    }
+
     /** Names that are no older than this call. */
     private Registry confirmed(String stream, Duration timeout) {
         if (senders != null) {
@@ -128,7 +139,7 @@ final class ConsumerCalls {
             LockSupport.parkNanos(Retries.RETRY_NS);
         } while (System.nanoTime() - endNs < 0);
         throw new KestrelException("no leader of " + stream + " has confirmed its consumers in " + timeout.toMillis()
-                + " ms; see kestrel status");
+                + " ms, and none does until its group is upgraded from 0.4.0; see kestrel status");
     }
 
     private Registry change(String stream, Duration timeout, Function<Registrar, Registry> change) {
@@ -143,11 +154,7 @@ final class ConsumerCalls {
             if (result.isDone()) {
                 throw new CancellationException();
             }
-            try {
-                return log.replace(seenVersion, next);
-            } catch (KestrelException away) {
-                throw new TimeoutException(away);
-            }
+            return retriable(() -> log.replace(seenVersion, next));
         };
         return calls.retry(result, timeout, () -> change.apply(tables.registrar(stream, whileWanted)));
     }
@@ -162,6 +169,14 @@ final class ConsumerCalls {
 
     private long offsetAfter(String stream, long id) {
         return probe.offsetOf(brokers.listing().recent().partition(stream), id + 1);
+    }
+
+    private static <T> T retriable(Supplier<T> callToSender) {
+        try {
+            return callToSender.get();
+        } catch (KestrelException away) {
+            throw new TimeoutException(away);
+        }
     }
 
     private static Optional<Registry.Name> holderOf(BusCall.Commit commit, Registry names) {

@@ -88,6 +88,11 @@ public final class KafkaBus implements Bus {
         return consumers.reset(stream, consumer, afterId, timeout);
     }
 
+    /** Lets Kafka delete messages again after an upgrade, a restore or a forced admission. {@code sender} is the epoch of the stream's leader. */
+    public BusCall.Cursors confirmConsumers(String stream, Epoch sender, Duration timeout) {
+        return consumers.confirmComplete(stream, sender.life(), timeout);
+    }
+
     /** Reads the whole topic as a stock consumer does. {@code timeout} is for each step of the way. */
     public TopicAudit audit(String stream, Duration timeout) {
         try {

@@ -48,7 +48,12 @@ final class OldNames implements AutoCloseable {
             });
         }
         long deletedId = Table.idIn(kept.get(DELETING)).orElse(0);
-        return new Registry(stream, logged.version(), List.copyOf(all.values()), false, deletedId, List.of());
+        return new Registry(stream, logged.version(), List.copyOf(all.values()), false, deletedId, List.of(), 0);
+    }
+
+    /** Whether a consumer has left a position, which may be all that is left of it. */
+    boolean hasPositions(String stream) {
+        return positions.of(stream).keySet().stream().anyMatch(row -> !row.startsWith("."));
     }
 
     /** Changes with every write to the table, and is empty if there is none. The names tell it from a new one of the same length. */

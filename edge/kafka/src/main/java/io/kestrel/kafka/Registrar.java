@@ -1,6 +1,7 @@
 package io.kestrel.kafka;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Registry;
 import java.util.Comparator;
 import java.util.List;
@@ -116,6 +117,12 @@ final class Registrar {
                 : change(seen, others(seen, consumer).toList(), seen.deletedId(), spending(seen, consumer));
     }
 
+    /** Logs an operator's word that no name is missing. It counts in this life of the sender alone. */
+    Registry confirmComplete(long life) {
+        Registry seen = current();
+        return replace(seen, new Registry(stream, nextVersion(seen), seen.names(), true, seen.deletedId(), seen.spentNames(), life));
+    }
+
     /** Logs how far the names have come, for a Kafka that loses their positions. */
     Registry advance(Registry seen, List<Registry.Name> names) {
         return change(seen, names, seen.deletedId(), seen.spentNames());
@@ -141,8 +148,10 @@ final class Registrar {
                     .forEach(name -> names.putIfAbsent(name.consumer(), name));
         }
         long deletedId = Math.max(table.deletedId(), newest.deletedId());
+        // An earlier release confirmed names that only Kafka had, so only a stream that it never served can lack none.
+        boolean isNew = newest.version() == 0 && names.isEmpty() && !old.hasPositions(stream);
         return new Registry(
-                stream, nextVersion(newest), List.copyOf(names.values()), true, deletedId, newest.spentNames());
+                stream, nextVersion(newest), List.copyOf(names.values()), true, deletedId, newest.spentNames(), isNew ? Epoch.FIRST_LIFE : 0);
     }
 
     private long firstStartId(Registry seen) {
@@ -161,11 +170,11 @@ final class Registrar {
         List<Registry.Name> names = Stream.concat(others(seen, consumer), Stream.of(name))
                 .sorted(Comparator.comparing(Registry.Name::consumer))
                 .toList();
-        return replace(seen, new Registry(stream, version, names, true, seen.deletedId(), seen.spentNames()));
+        return replace(seen, new Registry(stream, version, names, true, seen.deletedId(), seen.spentNames(), seen.completeIn()));
     }
 
     private Registry change(Registry seen, List<Registry.Name> names, long deletedId, List<String> spentNames) {
-        return replace(seen, new Registry(stream, nextVersion(seen), names, true, deletedId, spentNames));
+        return replace(seen, new Registry(stream, nextVersion(seen), names, true, deletedId, spentNames, seen.completeIn()));
     }
 
     private Registry replace(Registry seen, Registry next) {

@@ -28,6 +28,7 @@ final class TopicKeeper implements AutoCloseable {
     private final Inspection inspection;
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile Optional<String> trouble = Optional.empty();
+    private volatile boolean mayLackNames;
     private boolean tablesSound;
     private @Nullable Publication swept;
     private @Nullable Publication asked;
@@ -65,9 +66,12 @@ final class TopicKeeper implements AutoCloseable {
         return cursors;
     }
 
-    /** Why the last round could not follow the consumers. For any thread. */
+    /** Why the last round could not follow the consumers, or why nothing is deleted. For any thread. */
     Optional<String> trouble() {
-        return trouble;
+        return trouble.or(() -> mayLackNames
+                ? Optional.of("nothing of " + stream + " is deleted from Kafka, since an upgrade, a restore or a forced admission"
+                        + " may have lost a consumer. Register any that is missing, and run kestrel confirm-consumers")
+                : Optional.empty());
     }
 
     /** For any thread. */
@@ -99,6 +103,7 @@ final class TopicKeeper implements AutoCloseable {
         }
         List<Registry.Name> names = tables.consumers.follow(names(session), thorough);
         swept = session;
+        mayLackNames = logged.owned() && logged.completeIn() != session.epoch().life();
         cursors = Consumers.cursorsOf(names);
         // A stream that has no consumer is never trimmed.
         long consumedId = names.stream().mapToLong(Registry.Name::id).min().orElse(0);
@@ -108,7 +113,9 @@ final class TopicKeeper implements AutoCloseable {
             if (!names.equals(logged.names())) {
                 logged = tables.registrar(stream, session).advance(logged, names);
             }
-            deleteBefore(consumedId, session);
+            if (!mayLackNames) {
+                deleteBefore(consumedId, session);
+            }
             tables.cache.forgetAnswers(stream);
         }
     }

@@ -10,6 +10,11 @@ final class GroupLog implements SenderLog {
     volatile boolean ownsNames = true;
 
     @Override
+    public boolean ownsNamesOf(String stream) {
+        return ownsNames;
+    }
+
+    @Override
     public synchronized Registry replace(long seenVersion, Registry next) {
         registry = registry.replacedBy(next, seenVersion);
         return registry;

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Registry;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kafka is put back from a copy, and so has older names than the sender's log. */
 class KafkaLostNamesTest extends LoneBrokerScenario {
@@ -71,8 +72,9 @@ class KafkaLostNamesTest extends LoneBrokerScenario {
         }
     }
 
-    @Test
-    void aNameOutlivesTheLogAndKafkaBothGoingBack() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, 1", "1, 1800000000000000"})
+    void aNameThatTheLogAndKafkaHaveBothForgottenLosesNothing(long generation, long term) throws IOException {
         register("fast");
         Registry backedUp = log.registry;
         copyConsumers();
@@ -81,8 +83,9 @@ class KafkaLostNamesTest extends LoneBrokerScenario {
         putBackConsumers();
         log.registry = backedUp;
 
-        List<BusCall.Cursor> seen = firstLookOf(1);
-        KnownBug.expectFailure("K22", () -> assertThat(seen).contains(new BusCall.Cursor("risk", 0)));
+        Leader restoredOrForced = node(generation, term).fence();
+        publish(restoredOrForced, 100);
+        assertRiskLosesNothingUntilTheNamesAreConfirmed(restoredOrForced, generation, term);
     }
 
     @Test

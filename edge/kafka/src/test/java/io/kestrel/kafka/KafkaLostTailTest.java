@@ -84,8 +84,29 @@ class KafkaLostTailTest extends LoneBrokerScenario {
         }
         commitOffset("risk", endOffset);
 
+        assertThat(idBeforeFirstRecordOf("risk")).isLessThanOrEqualTo(200);
+    }
+
+    @Test
+    void anOffsetStandsForNoLaterIdIfTheRestoredSenderHasForgottenMoreThanItLeapsOver() throws IOException {
+        register("risk");
+        publishAndStop(1, 100);
+        copy(topic + "-0");
+        copy(TRANSACTION_LOG);
+        log.bookmarks.reserve(STREAM, Bookmarks.LEAP_OFFSETS + 20);
+        publishAndStop(2, 200);
+        long endOffset = endOffset();
+        loseThatTail();
+
+        try (var restored = new Leader(settings, STREAM, HISTORY, 2, 1, new GroupLog())) {
+            publish(restored.fence(), 400);
+        }
+        commitOffset("risk", endOffset);
+
         long resumedAfter = idBeforeFirstRecordOf("risk");
         KnownBug.expectFailure("K23", () -> assertThat(resumedAfter).isLessThanOrEqualTo(200));
+        bus.reset(STREAM, "risk", 200, TIMEOUT);
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(200);
     }
 
     @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Registry;
-import io.kestrel.testkit.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -101,18 +101,38 @@ class KafkaOldNamesTest extends KafkaScenario {
     }
 
     @Test
-    void aNameFromTheMiddleOfAnUpgradeOutlivesTheTable() {
+    void aNameFromTheMiddleOfAnUpgradeLosesNothingWithTheTable() {
         log.ownsNames = false;
+        writeOld("risk", Table.rowOf(0));
         try (Leader leader = leader(1)) {
-            await(() -> leader.consumers().size() == 3, () -> "its first look");
+            await(() -> leader.consumers().size() == 4, () -> "its first look");
         }
         deleteTable();
+        await(() -> cursors().isEmpty(), () -> "the bus to miss the table");
         log.ownsNames = true;
+        register("fast");
 
-        List<BusCall.Cursor> taken = register("next").consumers();
+        Leader leader = leader(2);
+        publish(leader, 100);
 
-        KnownBug.expectFailure(
-                "K21", () -> assertThat(taken).map(BusCall.Cursor::consumer).contains("kept"));
+        assertRiskLosesNothingUntilTheNamesAreConfirmed(leader, 1, 2);
+    }
+
+    @Test
+    void aKafkaFromBeforeTheUpgradeGivesNobodyAnEarlierHoldersPosition() {
+        log.ownsNames = false;
+        publishAndStop(1, 100);
+        commit("reused", 80);
+        // The log has gone on, and Kafka shows nothing of that.
+        log.ownsNames = true;
+        log.registry = new Registry(STREAM, 9, List.of(new Registry.Name("reused", 0, 0, 9, 9)), true, 0, List.of("reused"), 0);
+
+        try (var keyless = new KafkaBus(settings, List.of(STREAM))) {
+            assertThat(cursors()).contains(new BusCall.Cursor("reused", 80));
+            assertThat(catchThrowable(() -> keyless.register(STREAM, "reused", Duration.ofSeconds(5))))
+                    .hasMessageContaining("no leader of " + STREAM);
+        }
+        assertThat(register("reused").consumers()).containsExactly(new BusCall.Cursor("reused", 0));
     }
 
     private Registry upgradeAndChangeNames() {

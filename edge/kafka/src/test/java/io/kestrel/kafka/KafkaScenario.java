@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.StreamReader;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Registry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -190,6 +191,26 @@ abstract class KafkaScenario {
                             == log.registry.names().size(),
                     () -> "one round");
         }
+    }
+
+    /** The leader has published through ID 100 and knows the consumer "fast" alone, although "risk" was registered too. */
+    void assertRiskLosesNothingUntilTheNamesAreConfirmed(Leader leader, long generation, long term) {
+        commit("fast", 100);
+        // Each sweep logs the positions and then deletes, so the first has ended once the second has begun.
+        for (long id = 101; id <= 102; id++) {
+            long committedId = id;
+            await(() -> log.registry.find("fast").orElseThrow().id() == committedId - 1, () -> "a sweep");
+            publish(leader, id);
+            commit("fast", id);
+        }
+        assertThat(register("risk").consumers()).contains(new BusCall.Cursor("risk", 0));
+        assertThat(leader.notes()).anyMatch(note -> note.contains("run kestrel confirm-consumers"));
+
+        commit("risk", 50);
+        bus.confirmConsumers(STREAM, new Epoch(settings.cluster(), generation, term), TIMEOUT);
+
+        await(() -> bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id() == 49, () -> "a deletion");
+        assertThat(leader.notes()).noneMatch(note -> note.contains("confirm-consumers"));
     }
 
     long offsetOfId(long id) {

@@ -3,10 +3,12 @@ package io.kestrel.cli;
 import io.kestrel.kafka.KafkaBus;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.Setup;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Streams;
+import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -149,6 +151,24 @@ final class ConsumerCommands {
             send(cluster, new BusCall.Commit(stream, name, startId, held.registrationOf(name)));
             System.out.println(name + " skips IDs " + (committedId + 1) + " to " + startId + ", and holds " + stream
                     + " after them");
+        }
+    }
+
+    @Command(
+            name = "confirm-consumers",
+            description = "With Kafka, say that status shows every consumer, so that messages are deleted again.")
+    static final class Confirm extends ClusterCommand {
+        @Override
+        void run(Cluster cluster) throws IOException {
+            if (!(cluster.bus() instanceof KafkaBus kafka)) {
+                throw new IllegalArgumentException("only Kafka waits for this; a new built-in bus waits for repair-bus");
+            }
+            var maintenance = new Maintenance(cluster, System.err::println);
+            for (String stream : cluster.config().publishedStreams()) {
+                BusCall.Cursors held = kafka.confirmConsumers(stream, maintenance.epochOf(stream), TIMEOUT);
+                System.out.println(stream + " is kept only for "
+                        + held.consumers().stream().map(cursor -> cursor.consumer() + " after ID " + cursor.id()).toList());
+            }
         }
     }
 

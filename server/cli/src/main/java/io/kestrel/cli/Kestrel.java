@@ -78,6 +78,7 @@ public final class Kestrel {
             ConsumerCommands.Skip.class,
             ConsumerCommands.Reset.class,
             ConsumerCommands.Retire.class,
+            ConsumerCommands.Confirm.class,
             // Maintenance
             MaintenanceCommands.Handover.class,
             MaintenanceCommands.Restart.class,

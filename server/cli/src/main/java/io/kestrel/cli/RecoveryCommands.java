@@ -152,6 +152,9 @@ final class RecoveryCommands {
                         + (plan.losesData()
                                 ? ". The venue will be halted: repeat the changes that you need, and then run resume."
                                 : ""));
+                if (!cluster.config().kafka().isEmpty()) {
+                    System.out.println("Nothing is deleted from Kafka until you have checked the consumers in status, and run confirm-consumers.");
+                }
             }
         }
 

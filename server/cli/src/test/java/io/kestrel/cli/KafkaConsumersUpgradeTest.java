@@ -31,8 +31,10 @@ class KafkaConsumersUpgradeTest {
             old.ok(test, Tapes.load(dir, 200, 1));
             try (Cluster cluster = test.open();
                     var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS));
-                    var risk = StreamConsumer.open(keyless, RESULTS, "risk")) {
+                    var risk = StreamConsumer.open(cluster.bus(), RESULTS, "risk")) {
                 risk.commit(risk.poll(TestCluster.PATIENCE).get(0).id());
+                assertThat(catchThrowable(() -> keyless.register(RESULTS, "risk", Duration.ofSeconds(5))))
+                        .hasMessageContaining("until its group is upgraded");
                 assertThat(catchThrowable(() -> cluster.bus().register(RESULTS, "new", Duration.ofSeconds(10))))
                         .hasMessageContaining("matching-1-a has yet to be upgraded");
 
@@ -47,6 +49,7 @@ class KafkaConsumersUpgradeTest {
                 BusCall.Cursors held = keyless.register(RESULTS, "risk", TestCluster.PATIENCE);
                 assertThat(held.consumers()).contains(new BusCall.Cursor("risk", 1), new BusCall.Cursor("new", 0));
                 assertThat(held.holders()).isEmpty();
+                test.awaitStatus("the hold", RestoreOnNewKafkaTest::waitsForConfirmation);
             }
         }
     }

@@ -10,6 +10,7 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.FileDisk;
 import io.kestrel.platform.real.SharedScratchpad;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Dialer;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -49,6 +50,12 @@ public final class Maintenance {
         return Await.value(
                         HANDOVER, () -> unlessRefused(cluster.status(), group).leader(group))
                 .orElseThrow(() -> new KestrelException("no leader of " + group + " answered; see kestrel status"));
+    }
+
+    /** That under which a published stream's sender now leads. */
+    public Epoch epochOf(String stream) throws IOException {
+        long term = leaderOf(SenderLogs.senderOf(stream)).term();
+        return new Epoch(cluster.config().id(), cluster.config().generation(), term);
     }
 
     /** Asks a group's leader for what is safe to repeat, and its successor if it loses the lead meanwhile. */
