@@ -24,7 +24,8 @@ public final class Bookmarks {
      *
      * @param life the sender's {@link Epoch#life}, or 0 under rules 4
      */
-    public record Mark(String stream, long id, long offset, @Since(5) long life) {
+    public record Mark(
+            String stream, long id, long offset, @Since(5) long life) {
         public Mark(String stream, long id, long offset) {
             this(stream, id, offset, 0);
         }

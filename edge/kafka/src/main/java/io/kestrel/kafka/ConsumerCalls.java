@@ -41,7 +41,9 @@ final class ConsumerCalls {
     BusCall.Cursors register(String stream, String consumer, Duration timeout) {
         Registry cached = calls.retry(timeout, () -> cached(stream));
         // The cluster's own consumers do not start from the position that this returns.
-        Registry names = !cached.owned() && cached.find(consumer).isPresent() && (BusCall.isReserved(consumer) || isUpgrading(stream, timeout))
+        Registry names = !cached.owned()
+                        && cached.find(consumer).isPresent()
+                        && (BusCall.isReserved(consumer) || isUpgrading(stream, timeout))
                 ? cached
                 : senders == null
                         ? confirmed(stream, timeout)

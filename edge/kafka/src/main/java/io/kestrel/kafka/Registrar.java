@@ -120,7 +120,9 @@ final class Registrar {
     /** Logs an operator's word that no name is missing. It counts in this life of the sender alone. */
     Registry confirmComplete(long life) {
         Registry seen = current();
-        return replace(seen, new Registry(stream, nextVersion(seen), seen.names(), true, seen.deletedId(), seen.spentNames(), life));
+        return replace(
+                seen,
+                new Registry(stream, nextVersion(seen), seen.names(), true, seen.deletedId(), seen.spentNames(), life));
     }
 
     /** Logs how far the names have come, for a Kafka that loses their positions. */
@@ -151,7 +153,13 @@ final class Registrar {
         // An earlier release confirmed names that only Kafka had, so only a stream that it never served can lack none.
         boolean isNew = newest.version() == 0 && names.isEmpty() && !old.hasPositions(stream);
         return new Registry(
-                stream, nextVersion(newest), List.copyOf(names.values()), true, deletedId, newest.spentNames(), isNew ? Epoch.FIRST_LIFE : 0);
+                stream,
+                nextVersion(newest),
+                List.copyOf(names.values()),
+                true,
+                deletedId,
+                newest.spentNames(),
+                isNew ? Epoch.FIRST_LIFE : 0);
     }
 
     private long firstStartId(Registry seen) {
@@ -170,11 +178,14 @@ final class Registrar {
         List<Registry.Name> names = Stream.concat(others(seen, consumer), Stream.of(name))
                 .sorted(Comparator.comparing(Registry.Name::consumer))
                 .toList();
-        return replace(seen, new Registry(stream, version, names, true, seen.deletedId(), seen.spentNames(), seen.completeIn()));
+        return replace(
+                seen,
+                new Registry(stream, version, names, true, seen.deletedId(), seen.spentNames(), seen.completeIn()));
     }
 
     private Registry change(Registry seen, List<Registry.Name> names, long deletedId, List<String> spentNames) {
-        return replace(seen, new Registry(stream, nextVersion(seen), names, true, deletedId, spentNames, seen.completeIn()));
+        return replace(
+                seen, new Registry(stream, nextVersion(seen), names, true, deletedId, spentNames, seen.completeIn()));
     }
 
     private Registry replace(Registry seen, Registry next) {

@@ -69,7 +69,8 @@ final class TopicKeeper implements AutoCloseable {
     /** Why the last round could not follow the consumers, or why nothing is deleted. For any thread. */
     Optional<String> trouble() {
         return trouble.or(() -> mayLackNames
-                ? Optional.of("nothing of " + stream + " is deleted from Kafka, since an upgrade, a restore or a forced admission"
+                ? Optional.of("nothing of " + stream
+                        + " is deleted from Kafka, since an upgrade, a restore or a forced admission"
                         + " may have lost a consumer. Register any that is missing, and run kestrel confirm-consumers")
                 : Optional.empty());
     }

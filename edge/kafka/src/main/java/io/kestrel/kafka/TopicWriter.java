@@ -81,7 +81,13 @@ final class TopicWriter {
             makeUpForLostOffsets(
                     fence,
                     session,
-                    session.bookmark(new Bookmarks.Mark(marked, afterId, end.offset(), session.epoch().life()), tail.afterGap()));
+                    session.bookmark(
+                            new Bookmarks.Mark(
+                                    marked,
+                                    afterId,
+                                    end.offset(),
+                                    session.epoch().life()),
+                            tail.afterGap()));
             session.onFenced(partition, producer, tail.position(), end);
             List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
             var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);

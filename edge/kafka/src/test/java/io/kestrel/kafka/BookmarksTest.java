@@ -42,14 +42,16 @@ class BookmarksTest {
     void eachNewLifeLeapsOnceBeyondWhatItKnowsToBeLostEvenIfItsLeaderIsInterrupted() {
         long forced = Epoch.FIRST_LIFE + 1;
         assertThat(place(100, 110)).isZero();
-        assertThat(log.place(new Bookmarks.Mark("", 100, 110, Epoch.FIRST_LIFE), false)).isZero();
+        assertThat(log.place(new Bookmarks.Mark("", 100, 110, Epoch.FIRST_LIFE), false))
+                .isZero();
 
         assertThat(log.place(new Bookmarks.Mark("", 100, 104, forced), false)).isEqualTo(4102);
         log.reserve("", 2);
         assertThat(log.place(new Bookmarks.Mark("", 100, 2106, forced), false)).isEqualTo(2102);
         assertThat(log.place(new Bookmarks.Mark("", 100, 4208, forced), false)).isZero();
 
-        assertThat(log.place(new Bookmarks.Mark("", 100, 4208, 2 * Epoch.FIRST_LIFE), false)).isEqualTo(4096);
+        assertThat(log.place(new Bookmarks.Mark("", 100, 4208, 2 * Epoch.FIRST_LIFE), false))
+                .isEqualTo(4096);
     }
 
     private long place(long id, long offset) {

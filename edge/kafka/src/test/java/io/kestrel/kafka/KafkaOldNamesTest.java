@@ -125,7 +125,8 @@ class KafkaOldNamesTest extends KafkaScenario {
         commit("reused", 80);
         // The log has gone on, and Kafka shows nothing of that.
         log.ownsNames = true;
-        log.registry = new Registry(STREAM, 9, List.of(new Registry.Name("reused", 0, 0, 9, 9)), true, 0, List.of("reused"), 0);
+        log.registry = new Registry(
+                STREAM, 9, List.of(new Registry.Name("reused", 0, 0, 9, 9)), true, 0, List.of("reused"), 0);
 
         try (var keyless = new KafkaBus(settings, List.of(STREAM))) {
             assertThat(cursors()).contains(new BusCall.Cursor("reused", 80));

@@ -161,13 +161,16 @@ final class ConsumerCommands {
         @Override
         void run(Cluster cluster) throws IOException {
             if (!(cluster.bus() instanceof KafkaBus kafka)) {
-                throw new IllegalArgumentException("only Kafka waits for this; a new built-in bus waits for repair-bus");
+                throw new IllegalArgumentException(
+                        "only Kafka waits for this; a new built-in bus waits for repair-bus");
             }
             var maintenance = new Maintenance(cluster, System.err::println);
             for (String stream : cluster.config().publishedStreams()) {
                 BusCall.Cursors held = kafka.confirmConsumers(stream, maintenance.epochOf(stream), TIMEOUT);
                 System.out.println(stream + " is kept only for "
-                        + held.consumers().stream().map(cursor -> cursor.consumer() + " after ID " + cursor.id()).toList());
+                        + held.consumers().stream()
+                                .map(cursor -> cursor.consumer() + " after ID " + cursor.id())
+                                .toList());
             }
         }
     }

@@ -153,7 +153,8 @@ final class RecoveryCommands {
                                 ? ". The venue will be halted: repeat the changes that you need, and then run resume."
                                 : ""));
                 if (!cluster.config().kafka().isEmpty()) {
-                    System.out.println("Nothing is deleted from Kafka until you have checked the consumers in status, and run confirm-consumers.");
+                    System.out.println(
+                            "Nothing is deleted from Kafka until you have checked the consumers in status, and run confirm-consumers.");
                 }
             }
         }

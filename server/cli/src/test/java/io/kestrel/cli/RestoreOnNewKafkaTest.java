@@ -23,7 +23,11 @@ class RestoreOnNewKafkaTest {
             kafka.startAll(false, "auto.create.topics.enable=false\n");
             test.up("--replicas 1 --kafka " + kafka.bootstrap());
             test.ok("register-consumer --stream results-1 risk");
-            test.awaitStatus("the name", status -> status.stream("results-1").filter(results -> results.consumers().size() == 2).isPresent());
+            test.awaitStatus(
+                    "the name",
+                    status -> status.stream("results-1")
+                            .filter(results -> results.consumers().size() == 2)
+                            .isPresent());
             assertThat(test.ok("status")).noneMatch(line -> line.contains("confirm-consumers"));
             test.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
             test.ok("down");
