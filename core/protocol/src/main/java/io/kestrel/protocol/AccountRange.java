@@ -9,6 +9,18 @@ import java.util.Optional;
 public record AccountRange(int first, int last, int stride) {
     public static final int MAX_ACCOUNT = 16_000_000;
 
+    private static final int HOUSES = 1_000_000_000;
+
+    /** The account that takes an order-management group's fees. It is in no range, and cannot trade. */
+    public static int houseOf(int omsGroup) {
+        return HOUSES + omsGroup;
+    }
+
+    /** The group whose house account this is, or zero. */
+    public static int groupOfHouse(int account) {
+        return account > HOUSES ? account - HOUSES : 0;
+    }
+
     public boolean contains(int account) {
         return account >= first && account <= last && (account - first) % stride == 0;
     }

@@ -26,6 +26,8 @@ public final class FlatResult {
     public int makerAccount;
     public long makerRequest;
     public long price;
+    public long makerRate;
+    public long takerRate;
 
     /**
      * Reads the fields that follow the addressees, which {@link FlatRequest#PADDING_BYTES} follow in turn. Returns false
@@ -76,7 +78,20 @@ public final class FlatResult {
             timeMs = Varints.decodeWide(wide);
             at += length;
         }
-        return spare >= 0 && at == end;
+        makerRate = 0;
+        takerRate = 0;
+        return spare >= 0 && (at == end || (at < end && kind == FILL && readRates(from, at, end)));
+    }
+
+    private boolean readRates(byte[] from, int start, int end) {
+        int maker = Varints.wordAt(from, start);
+        int at = start + Varints.bytes(maker);
+        int ifTaker = (at - end) >> 31;
+        int taker = Varints.wordAt(from, at);
+        int takerBytes = Varints.bytes(taker) & ifTaker;
+        makerRate = Varints.unzigzag(Varints.decode(maker));
+        takerRate = Varints.decode(taker) & ifTaker;
+        return Math.max(at - start, takerBytes) <= Integer.BYTES && at + takerBytes == end;
     }
 
     @EveryField(of = Result.class, except = "to")
@@ -93,5 +108,7 @@ public final class FlatResult {
         makerAccount = result.makerAccount;
         makerRequest = result.makerRequest;
         price = result.price;
+        makerRate = result.makerRate;
+        takerRate = result.takerRate;
     }
 }

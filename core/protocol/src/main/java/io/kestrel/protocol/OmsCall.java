@@ -154,7 +154,7 @@ public sealed interface OmsCall {
     @Tag(18)
     record GetBalances(int account, int afterAsset, int lastAccount) implements Query {
         public static GetBalances all() {
-            return new GetBalances(1, -1, AccountRange.MAX_ACCOUNT);
+            return new GetBalances(1, -1, Integer.MAX_VALUE);
         }
 
         public static GetBalances of(int account) {
@@ -165,6 +165,10 @@ public sealed interface OmsCall {
             return new GetBalances(page.resumeAccount(), page.resumeAfterAsset(), lastAccount);
         }
     }
+
+    /** The default rates for account 0. Answered with {@link OmsReply.Fees}. */
+    @Tag(140)
+    record GetFees(int account) implements Query {}
 
     /** Answered with {@link OmsReply.OpenOrders}. */
     @Tag(19)

@@ -112,6 +112,15 @@ public sealed interface OmsChange {
     @Tag(12)
     record ClearAlarm(long strayResults) implements OmsChange {}
 
+    /**
+     * Sets the fees of the orders that are admitted from now on. Every group of the cluster must have started the fifth rules.
+     *
+     * @param account 0 for all that have no rates of their own
+     * @param rates one pair, or none for an account that is to pay the default again
+     */
+    @Tag(140)
+    record SetFees(int account, List<FeeRates> rates) implements OmsChange, SinceRules5 {}
+
     /** The same for changes that overwrite each other, and empty for one that only adds. Machines store its fingerprint. */
     default Optional<String> setting() {
         if (this instanceof SetTrading trading) {
@@ -122,6 +131,8 @@ public sealed interface OmsChange {
             return Optional.of("limits " + limits.account());
         } else if (this instanceof SetCapacity capacity) {
             return Optional.of("capacity " + capacity.table().label());
+        } else if (this instanceof SetFees fees) {
+            return Optional.of("fees " + fees.account());
         } else if (this instanceof SetSupplyCap) {
             return Optional.of("supply cap");
         } else if (this instanceof ClearAlarm) {

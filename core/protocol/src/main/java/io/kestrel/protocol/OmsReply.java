@@ -107,6 +107,10 @@ public sealed interface OmsReply {
         }
     }
 
+    /** The rates that an account's next order would have, and whether they are its {@code own} or the default. */
+    @Tag(140)
+    record Fees(FeeRates rates, boolean own) implements OmsReply {}
+
     /** One account's holding of one asset. */
     record Balance(int account, int asset, long available, long frozen) {}
 

@@ -183,6 +183,14 @@ public final class Report {
     @Wire(at = 23, in = "FILL", size = WIDE)
     public long resultId;
 
+    /** What a fill has cost, in units of {@link #feeAsset}. A negative fee is a rebate. */
+    @Wire(at = 25, in = "FILL", presence = ADDED, converted = true)
+    public long fee;
+
+    /** The asset that the fill brought, or for a rebate the one that it paid. Zero if there is no fee. */
+    @Wire(at = 26, in = "FILL", presence = ADDED)
+    public int feeAsset;
+
     public TradeId tradeId() {
         return new TradeId(generation, group, resultId);
     }
@@ -205,6 +213,14 @@ public final class Report {
 
     void priceFromWire(long better) {
         price = buy ? orderPrice - better : orderPrice + better;
+    }
+
+    long feeToWire() {
+        return Varints.zigzag(fee);
+    }
+
+    void feeFromWire(long sent) {
+        fee = Varints.unzigzag(sent);
     }
 
     /** A cause follows its order, mostly closely. */
@@ -236,6 +252,7 @@ public final class Report {
                     case LOGGED_IN ->
                         " session=" + session + " last_request=" + lastRequest + " last_report=" + lastReport;
                 }
-                + (timeMs == 0 ? "" : " time_ms=" + timeMs + (kind == Kind.FILL ? " trade_id=" + tradeId() : ""));
+                + (timeMs == 0 ? "" : " time_ms=" + timeMs + (kind == Kind.FILL ? " trade_id=" + tradeId() : ""))
+                + (fee == 0 ? "" : " fee=" + fee + " fee_asset=" + feeAsset);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ADDED;
 import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
 import static io.kestrel.codegen.Wire.Size.WIDE;
 
@@ -74,6 +75,13 @@ public final class Result {
     @Wire(at = 10, in = "AMENDED", size = WIDE)
     public long timeMs;
 
+    // Fills only: the two orders' rates, as in FeeRates.
+    @Wire(at = 13, in = "FILL", presence = ADDED, converted = true)
+    public long makerRate;
+
+    @Wire(at = 14, in = "FILL", presence = ADDED)
+    public long takerRate;
+
     /** The last sequence that one of its addressees had been given when it arose. */
     public long sequenceFor(int omsGroup) {
         return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : 0));
@@ -87,5 +95,13 @@ public final class Result {
     public Result read(Reader in) {
         ResultWire.read(this, in);
         return this;
+    }
+
+    long makerRateToWire() {
+        return Varints.zigzag(makerRate);
+    }
+
+    void makerRateFromWire(long sent) {
+        makerRate = Varints.unzigzag(sent);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ADDED;
 import static io.kestrel.codegen.Wire.Presence.ENDS_IF_ZERO;
 import static io.kestrel.codegen.Wire.Size.SMALL;
 import static io.kestrel.codegen.Wire.Size.WIDE;
@@ -50,6 +51,14 @@ public final class Trade {
     @Wire(at = 12)
     public long sellerRequest;
 
+    /** In units of the asset that the maker receives. A negative one is a rebate, in the asset that the maker pays. */
+    @Wire(at = 13, presence = ADDED, converted = true)
+    public long makerFee;
+
+    /** In units of the asset that the taker receives. */
+    @Wire(at = 14, presence = ADDED)
+    public long takerFee;
+
     public TradeId id() {
         return new TradeId(generation, matchingGroup, resultId);
     }
@@ -65,5 +74,13 @@ public final class Trade {
             generation = TradeId.generationOf(resultId, 0, 0);
         }
         return this;
+    }
+
+    long makerFeeToWire() {
+        return Varints.zigzag(makerFee);
+    }
+
+    void makerFeeFromWire(long sent) {
+        makerFee = Varints.unzigzag(sent);
     }
 }

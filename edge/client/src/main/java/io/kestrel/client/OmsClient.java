@@ -146,6 +146,11 @@ public final class OmsClient {
         return query(new OmsCall.GetVenue(), OmsReply.Venue.class);
     }
 
+    /** The rates of an account's next order, or the default for 0. */
+    public OmsReply.Fees fees(int account) {
+        return query(new OmsCall.GetFees(account), OmsReply.Fees.class);
+    }
+
     /** Every asset that has been named or used by a listing, by ID. */
     public List<Asset> assets() {
         List<Asset> all = new ArrayList<>();

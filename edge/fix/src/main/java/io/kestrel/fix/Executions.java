@@ -133,6 +133,9 @@ record Executions(Tickets tickets, Replies replies) {
         if (report.timeMs != 0) {
             fill.setString(SecondaryExecID.FIELD, report.tradeId().toString());
         }
+        if (report.fee != 0) {
+            fill.addGroup(replies.fee(report));
+        }
         return fill;
     }
 

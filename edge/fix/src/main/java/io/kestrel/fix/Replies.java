@@ -3,6 +3,7 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Report;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -27,7 +28,11 @@ import quickfix.field.LinesOfText;
 import quickfix.field.MassCancelRejectReason;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassCancelResponse;
+import quickfix.field.MiscFeeAmt;
+import quickfix.field.MiscFeeCurr;
+import quickfix.field.MiscFeeType;
 import quickfix.field.MsgType;
+import quickfix.field.NoMiscFees;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrdType;
@@ -84,6 +89,16 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         report.setInt(CumQty.FIELD, 0);
         report.setInt(AvgPx.FIELD, 0);
         return because(report, reason, text);
+    }
+
+    /** A fill's one entry of NoMiscFees. */
+    Group fee(Report fill) {
+        Asset asset = listings.asset(fill.feeAsset);
+        Group fee = new Group(NoMiscFees.FIELD, MiscFeeAmt.FIELD);
+        fee.setString(MiscFeeAmt.FIELD, asset.amount(fill.fee));
+        fee.setString(MiscFeeCurr.FIELD, asset.symbol().isEmpty() ? Integer.toString(asset.id()) : asset.symbol());
+        fee.setString(MiscFeeType.FIELD, MiscFeeType.EXCHANGE_FEES);
+        return fee;
     }
 
     static Message because(Message report, int reason, String text) {

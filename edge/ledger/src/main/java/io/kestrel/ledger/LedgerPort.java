@@ -9,6 +9,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.sql.SQLException;
@@ -26,6 +27,10 @@ final class LedgerPort implements Link.Listener {
     static final int MAX_REQUEST_BYTES = 1 << 10;
 
     private static final Set<Scope> READERS = Set.of(Scope.READ, Scope.ADMIN, Scope.NODE);
+
+    /** The newest rules whose trades and changes it can store whole. */
+    private static final Rules RULES = new Rules(5, 5);
+
     private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_WAITING = 64;
     private static final int MAX_WAITING_A_KEY = 16;
@@ -84,6 +89,8 @@ final class LedgerPort implements Link.Listener {
             send(link, new NodeMessage.Status(ledger.status()));
         } else if (request instanceof NodeMessage.Call call) {
             onCall(link, call);
+        } else if (request instanceof NodeMessage.GetRules get) {
+            send(link, new NodeMessage.Reply(get.call(), Rules.CODEC.encode(RULES)));
         } else if (request instanceof NodeMessage.Control control) {
             send(link, new NodeMessage.Rejected(control.call(), "a ledger is not a replica"));
         } else if (request instanceof NodeMessage.Subscribe range) {

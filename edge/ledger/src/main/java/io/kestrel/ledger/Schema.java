@@ -137,7 +137,9 @@ public enum Schema {
                 table("change_cursors", CURSORS, ""),
                 table("change_gaps", GAPS, ""),
                 column("change_gaps", "cause", cause),
-                table("change_marks", MARKS, tableOptions));
+                table("change_marks", MARKS, tableOptions),
+                column("trades", "maker_fee", "BIGINT NOT NULL DEFAULT 0"),
+                column("trades", "taker_fee", "BIGINT NOT NULL DEFAULT 0"));
     }
 
     private static Step table(String name, String columns, String options) {

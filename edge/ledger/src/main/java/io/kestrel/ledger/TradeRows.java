@@ -16,14 +16,15 @@ import java.util.stream.Stream;
 /** One group's rows in {@code trades}. */
 final class TradeRows implements Rows {
     private static final String COLUMNS = "id, matching_group, result_id, instrument, buyer, seller, price, quantity,"
-            + " time_ms, generation, taker_side, buyer_request, seller_request";
+            + " time_ms, generation, taker_side, buyer_request, seller_request, maker_fee, taker_fee";
     /** Leaves out a row with a value that reading would round, cut or make up. SQLite stores anything in any column. */
-    private static final String EXACT = whole("id", "result_id", "price", "quantity") + " AND "
-            + small("matching_group", "instrument", "buyer", "seller")
-            + " AND ((time_ms IS NULL AND generation IS NULL AND taker_side IS NULL"
-            + " AND buyer_request IS NULL AND seller_request IS NULL)"
-            + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND "
-            + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
+    private static final String EXACT =
+            whole("id", "result_id", "price", "quantity", "maker_fee", "taker_fee") + " AND "
+                    + small("matching_group", "instrument", "buyer", "seller")
+                    + " AND ((time_ms IS NULL AND generation IS NULL AND taker_side IS NULL"
+                    + " AND buyer_request IS NULL AND seller_request IS NULL AND maker_fee = 0 AND taker_fee = 0)"
+                    + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND "
+                    + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
 
     /** A trade of 0.1.0 has no time, and none of what follows it. */
     private static final String INSERT = """
@@ -31,9 +32,9 @@ final class TradeRows implements Rows {
             SELECT %s, column1, column2, column3, column4, column5, column6, column7, column8, NULLIF(column9, 0),
                 CASE WHEN column9 <> 0 THEN column10 END,
                 CASE WHEN column9 = 0 THEN NULL WHEN column11 = 1 THEN 'buy' ELSE 'sell' END,
-                CASE WHEN column9 <> 0 THEN column12 END, CASE WHEN column9 <> 0 THEN column13 END""";
+                CASE WHEN column9 <> 0 THEN column12 END, CASE WHEN column9 <> 0 THEN column13 END, column14, column15""";
 
-    private static final int COLUMN_COUNT = 13;
+    private static final int COLUMN_COUNT = 15;
     private static final int ROWS_AN_INSERT = 4096;
 
     private final int omsGroup;
@@ -108,6 +109,8 @@ final class TradeRows implements Rows {
         columns[10][row] = trade.takerBuys ? 1 : 0;
         columns[11][row] = trade.buyerRequest;
         columns[12][row] = trade.sellerRequest;
+        columns[13][row] = trade.makerFee;
+        columns[14][row] = trade.takerFee;
     }
 
     @EveryField(of = Trade.class)
@@ -124,6 +127,8 @@ final class TradeRows implements Rows {
         trade.takerBuys = row.getInt(11) == 1;
         trade.buyerRequest = row.getLong(12);
         trade.sellerRequest = row.getLong(13);
+        trade.makerFee = row.getLong(14);
+        trade.takerFee = row.getLong(15);
         return trade;
     }
 }

@@ -97,6 +97,12 @@ record JsonReplies(Listings listings, boolean folds) {
         execution(json, report)
                 .put("fill_price", listings.of(report.instrument).price(report.price))
                 .put("maker", report.maker);
+        if (report.fee != 0) {
+            Asset asset = listings.asset(report.feeAsset);
+            json.put("fee", asset.amount(report.fee))
+                    .put("fee_asset", asset.id())
+                    .put("fee_symbol", asset.symbol());
+        }
         return report.timeMs == 0 ? json : json.put("trade_id", report.tradeId().toString());
     }
 

@@ -180,7 +180,7 @@ final class Matcher {
         emit(amended, item, item.target, Math.max(0, openBefore - open));
         int side = orders.side(order);
         if (open > openBefore || Books.key(side, item.price) != queues.keyOf(order)) {
-            item.protection |= orders.protection(order);
+            orders.passOn(order, item);
             removeTarget(item);
             item.becomeTarget(side, open, Owners.pile(item.account, item.book(), owners.piles()));
             return enter(item);
@@ -288,7 +288,7 @@ final class Matcher {
     }
 
     private void rest(Item item) {
-        int order = orders.create(item.account, item.number, item.side | item.protection, item.quantity, item.key);
+        int order = orders.create(item);
         long record = orders.edit(order);
         index.add(item.bucket, order, record);
         owners.add(item.pile, order, record);
@@ -338,6 +338,8 @@ final class Matcher {
         filled.makerAccount = orders.account(maker);
         filled.makerRequest = orders.request(maker);
         filled.price = price;
+        filled.makerRate = orders.makerRateAt(record);
+        filled.takerRate = taker.takerRate;
         emit(filled, taker, taker.number, lots);
         if (watched) {
             ticker.writeTrade(filled, maker);

@@ -19,6 +19,12 @@ final class Orders extends RecordSlab {
     /** Beside an order's side: it is pulled if its order-management group falls silent. */
     static final int PROTECTED = 1 << 30;
 
+    /** There too: it has an extra row, which starts as a wide one does. */
+    private static final int EXTRA = 1 << 29;
+
+    /** Its class in {@link FeeClasses} lies between the side and those flags. */
+    private static final int SIDE_BITS = 22;
+
     private static final int RECORD_BYTES = 32;
 
     // Ints. The first two together are the order's short name.
@@ -28,7 +34,7 @@ final class Orders extends RecordSlab {
     /** The open lots; or, if they or the request number need over 31 bits, minus the record that holds both. */
     private static final int QUANTITY = 2;
 
-    /** With {@link #PROTECTED}, and with the sign bit set once the order is in a ring. */
+    /** With the fee class and the flags, and with the sign bit set once the order is in a ring. */
     private static final int SIDE = 3;
 
     private static final int PLACE = 4;
@@ -39,11 +45,21 @@ final class Orders extends RecordSlab {
     private static final int WIDE_REQUEST = 0;
     private static final int WIDE_QUANTITY = 1;
 
+    // The rest of an extra row.
+    private static final int MAKER_RATE = 2;
+    private static final int TAKER_RATE = 3;
+    private static final int EXTRA_WORDS = 8;
+
     private final Pool wide;
+    private final Pool extras;
+    private final FeeClasses feeClasses;
 
     Orders(Memory memory) {
         super(memory, RECORD_BYTES);
         wide = new Pool(memory, 2);
+        Memory sinceRules5 = memory.since(MatchingMachine.LAYOUT_OF_RULES_5);
+        extras = new Pool(sinceRules5, EXTRA_WORDS);
+        feeClasses = new FeeClasses(sinceRules5);
     }
 
     long view(int order) {
@@ -68,31 +84,78 @@ final class Orders extends RecordSlab {
         return getLong(view(order), ACCOUNT / 2);
     }
 
-    /** The caller then places and links it. The side may come with {@link #PROTECTED}. The key is only for the digest. */
-    int create(int account, long request, int side, long quantity, long key) {
-        long name = shortName(account, request);
-        long narrow = (request | quantity) >>> 31 == 0 ? quantity : widen(request, quantity);
+    /** The caller then places and links it. */
+    int create(Item item) {
+        int feeClass = (item.makerRate | item.takerRate) == 0 ? 0 : feeClasses.classOf(item.makerRate, item.takerRate);
+        int side = item.side | item.protection;
+        if (feeClass == FeeClasses.NONE_LEFT) {
+            return create(item, side | EXTRA, Integer.toUnsignedLong(-extend(item)));
+        }
+        boolean fits = (item.number | item.quantity) >>> 31 == 0;
+        return create(
+                item, side | feeClass << SIDE_BITS, fits ? item.quantity : Integer.toUnsignedLong(-widen(wide, item)));
+    }
+
+    private int create(Item item, int side, long narrow) {
+        long name = shortName(item.account, item.number);
         long sideAndQuantity = (long) side << Integer.SIZE | narrow;
         int order = allocate(RECORD_BYTES);
         long record = edit(order);
         putLong(record, ACCOUNT / 2, name);
         putLong(record, QUANTITY / 2, sideAndQuantity);
-        addToDigest((name * 1_000_003 + sideAndQuantity) * 1_000_003 + key);
+        addToDigest((name * 1_000_003 + sideAndQuantity) * 1_000_003 + item.key);
         return order;
     }
 
-    private long widen(long request, long quantity) {
-        int extra = wide.allocate();
-        wide.set(extra, WIDE_REQUEST, request);
-        wide.set(extra, WIDE_QUANTITY, quantity);
-        return Integer.toUnsignedLong(-extra);
+    private static int widen(Pool rows, Item item) {
+        int row = rows.allocate();
+        rows.set(row, WIDE_REQUEST, item.number);
+        rows.set(row, WIDE_QUANTITY, item.quantity);
+        return row;
+    }
+
+    private int extend(Item item) {
+        int row = widen(extras, item);
+        extras.set(row, MAKER_RATE, item.makerRate);
+        extras.set(row, TAKER_RATE, item.takerRate);
+        return row;
+    }
+
+    /** Where the row is that an order's quantity names. */
+    private Pool rowsOf(long record) {
+        return (getInt(record, SIDE) & EXTRA) == 0 ? wide : extras;
+    }
+
+    long makerRateAt(long record) {
+        int side = getInt(record, SIDE);
+        return (side & EXTRA) == 0
+                ? feeClasses.makerRate(feeClassIn(side))
+                : extras.get(-getInt(record, QUANTITY), MAKER_RATE);
+    }
+
+    long takerRateAt(long record) {
+        int side = getInt(record, SIDE);
+        return (side & EXTRA) == 0
+                ? feeClasses.takerRate(feeClassIn(side))
+                : extras.get(-getInt(record, QUANTITY), TAKER_RATE);
+    }
+
+    private static int feeClassIn(int side) {
+        return side >>> SIDE_BITS & ((1 << FeeClasses.BITS) - 1);
+    }
+
+    /** Gives an item what an order keeps when an amend moves it. */
+    void passOn(int order, Item to) {
+        to.protection |= protection(order);
+        to.makerRate = (int) makerRateAt(view(order));
+        to.takerRate = (int) takerRateAt(view(order));
     }
 
     void release(int order, long record) {
         setNextInBucketAt(record, NONE);
         int quantity = getInt(record, QUANTITY);
         if (quantity < 0) {
-            wide.free(-quantity);
+            rowsOf(record).free(-quantity);
         }
         free(order, record);
     }
@@ -107,11 +170,11 @@ final class Orders extends RecordSlab {
 
     private long requestAt(long record) {
         int quantity = getInt(record, QUANTITY);
-        return quantity < 0 ? wide.get(-quantity, WIDE_REQUEST) : getInt(record, REQUEST);
+        return quantity < 0 ? rowsOf(record).get(-quantity, WIDE_REQUEST) : getInt(record, REQUEST);
     }
 
     int side(int order) {
-        return getInt(view(order), SIDE) & (PROTECTED - 1);
+        return getInt(view(order), SIDE) & ((1 << SIDE_BITS) - 1);
     }
 
     /** {@link #PROTECTED} or zero. */
@@ -129,14 +192,14 @@ final class Orders extends RecordSlab {
 
     long quantityAt(long record) {
         int quantity = getInt(record, QUANTITY);
-        return quantity < 0 ? wide.get(-quantity, WIDE_QUANTITY) : quantity;
+        return quantity < 0 ? rowsOf(record).get(-quantity, WIDE_QUANTITY) : quantity;
     }
 
     void reduce(int order, long lots) {
         long record = edit(order);
         int quantity = getInt(record, QUANTITY);
         if (quantity < 0) {
-            wide.add(-quantity, WIDE_QUANTITY, -lots);
+            rowsOf(record).add(-quantity, WIDE_QUANTITY, -lots);
         } else {
             putInt(record, QUANTITY, quantity - (int) lots);
             addToDigest(lots + ((long) order << Integer.SIZE));

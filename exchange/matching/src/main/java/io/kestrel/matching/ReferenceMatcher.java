@@ -53,6 +53,8 @@ public final class ReferenceMatcher {
         long open;
         long filled;
         boolean isProtected;
+        long makerRate;
+        long takerRate;
 
         Order(OrderId id, boolean buy, long price, long open, long sequence) {
             this.id = id;
@@ -191,13 +193,18 @@ public final class ReferenceMatcher {
             Order moved = new Order(order.id, order.buy, request.price, lots, sequence);
             moved.filled = order.filled;
             moved.isProtected = order.isProtected;
+            moved.makerRate = order.makerRate;
+            moved.takerRate = order.takerRate;
             enter(moved, request.tif);
         }
     }
 
     private void enter(Request request) {
         OrderId id = new OrderId(request.instrument, request.account, request.number);
-        enter(new Order(id, request.buy, request.price, request.quantity, sequence), request.tif);
+        Order order = new Order(id, request.buy, request.price, request.quantity, sequence);
+        order.makerRate = request.makerRate;
+        order.takerRate = request.takerRate;
+        enter(order, request.tif);
     }
 
     private void enter(Order taker, TimeInForce tif) {
@@ -252,6 +259,8 @@ public final class ReferenceMatcher {
         fill.makerAccount = maker.id.account;
         fill.makerRequest = maker.id.request;
         fill.price = maker.price;
+        fill.makerRate = maker.makerRate;
+        fill.takerRate = taker.takerRate;
         taker.open -= fill.quantity;
         maker.open -= fill.quantity;
         taker.filled += fill.quantity;

@@ -31,6 +31,9 @@ final class Venue {
     private int machines;
     int pauses;
 
+    /** Of the next entries. A result without a time has no rates or reason either. */
+    long timeMs;
+
     MatchingMachine machine = newMachine();
 
     Venue() {
@@ -77,7 +80,7 @@ final class Venue {
     }
 
     List<String> apply(MatchingMachine target, List<Request> requests) {
-        target.onBlock("orders-1-1", block(requests), 0);
+        target.onBlock("orders-1-1", block(requests), timeMs);
         return finish(target);
     }
 
@@ -92,16 +95,20 @@ final class Venue {
             expected.addAll(reference.apply(++sequence, request, marked));
             Writer plain = new Writer();
             request.write(plain);
+            Reader prefix = new Reader().wrap(plain.view());
+            new Request().readPrefix(prefix);
+            int head = prefix.position();
             out.beginMessage()
-                    .u8(plain.view().getByte(0) | (marked ? Directive.PROTECTED : 0))
-                    .bytes(plain.view(), 1, plain.length() - 1)
+                    .bytes(plain.view(), 0, head)
+                    .u8(plain.view().getByte(head) | (marked ? Directive.PROTECTED : 0))
+                    .bytes(plain.view(), head + 1, plain.length() - head - 1)
                     .endMessage();
             after.apply(request).ifPresent(directive -> {
                 reference.follow(++sequence, 1, directive);
                 Directive.CODEC.write(directive, out.beginMessage()).endMessage();
             });
         }
-        machine.onBlock("orders-1-1", Block.of(Position.START, (int) (sequence - before), out.view()), 0);
+        machine.onBlock("orders-1-1", Block.of(Position.START, (int) (sequence - before), out.view()), timeMs);
         requireResults(expected);
     }
 
@@ -110,7 +117,7 @@ final class Venue {
         List<Result> expected = reference.pull(sequence + 1, account -> true);
         sequence += expected.isEmpty() ? 0 : 1;
         while (!machine.watchedGroups().isEmpty()) {
-            machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Silence(List.of(1), 1_000)), 0);
+            machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Silence(List.of(1), 1_000)), timeMs);
         }
         requireResults(expected);
     }
@@ -158,6 +165,9 @@ final class Venue {
         return result.kind != Result.Kind.FILL
                 ? common
                 : common + (result.takerBuys ? " from " : " to ") + result.makerAccount + "/" + result.makerRequest
-                        + " @" + result.price;
+                        + " @" + result.price
+                        + ((result.makerRate | result.takerRate) == 0
+                                ? ""
+                                : " for " + result.makerRate + "/" + result.takerRate);
     }
 }

@@ -85,6 +85,9 @@ final class Accounts {
     /** The latest session has asked for cancel-on-disconnect itself. Only under the fifth rules. */
     static final int MARKS_ORDERS = 64;
 
+    /** The flags' high half is a row of {@link FeeSchedules}. */
+    static final int MAX_FEE_SCHEDULE = 0xFFFF;
+
     final UsedIds used = new UsedIds();
 
     private final IntArray slots;
@@ -333,5 +336,13 @@ final class Accounts {
     void setFlag(int slot, int flag, boolean on) {
         setInt(slot, FLAGS, (getInt(slot, FLAGS) & ~flag) | (on ? flag : 0));
         hot.addToDigest(slot + (long) getInt(slot, FLAGS));
+    }
+
+    static int feeSchedule(long accountAddress) {
+        return Fields.getInt(accountAddress, FLAGS) >>> Short.SIZE;
+    }
+
+    void setFeeSchedule(int slot, int schedule) {
+        setInt(slot, FLAGS, (getInt(slot, FLAGS) & ~(MAX_FEE_SCHEDULE << Short.SIZE)) | schedule << Short.SIZE);
     }
 }

@@ -121,6 +121,9 @@ final class Administration {
             stop(stop);
         } else if (change instanceof SetLimits limits) {
             setLimits(limits);
+        } else if (change instanceof OmsChange.SetFees fees) {
+            matching.requireRules5();
+            state.fees.set(fees, this::slotOf);
         } else if (change instanceof OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());

@@ -2,6 +2,7 @@ package io.kestrel.oms;
 
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsChange;
@@ -76,6 +77,9 @@ final class AuditText {
         } else if (change instanceof SetLimits limits) {
             return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
                     + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";
+        } else if (change instanceof OmsChange.SetFees fees) {
+            return "set the " + (fees.account() == 0 ? "default fees" : "fees of account " + fees.account()) + " to "
+                    + (fees.rates().isEmpty() ? "the default" : firstOf(fees.rates(), FeeRates::toString));
         } else if (change instanceof OmsChange.SetCapacity set) {
             return "set the capacity of " + set.table().label() + " to " + (set.rows() == 0 ? "what fits" : set.rows())
                     + (set.ignoreMemory() ? ", whatever the memory" : "");

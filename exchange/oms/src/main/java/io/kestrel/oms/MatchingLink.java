@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import static io.kestrel.oms.RefusedException.refuseIf;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Action;
@@ -47,7 +48,7 @@ final class MatchingLink {
     /** The matching groups that it has gone to. */
     private final BitSet sentTo = new BitSet();
 
-    /** By matching group: the version of the rules that its latest receipt named, or zero before the fifth. */
+    /** By matching group: the version of the rules that its latest receipt named, 4 for any before the fifth, or zero for no receipt. */
     private final LongArray rules;
 
     private long cancelWork;
@@ -67,8 +68,17 @@ final class MatchingLink {
     }
 
     void onReceipt(int group, int version) {
-        if (state.venue.hasRules5() && rules.get(group) != version) {
-            rules.set(group, version);
+        if (state.venue.hasRules5() && rules.get(group) != Math.max(4, version)) {
+            rules.set(group, Math.max(4, version));
+        }
+    }
+
+    /** For a setting that matching must enforce. A group that has sent no receipt is for the caller to ask. */
+    void requireRules5() {
+        for (int group : state.venue.matchingGroups()) {
+            refuseIf(
+                    rules.get(group) == 4,
+                    "matching-" + group + " has not started version 5 of its rules; finish the upgrade first");
         }
     }
 
@@ -113,6 +123,9 @@ final class MatchingLink {
         if (request.deadlineMs != 0 && !hasRules5(group)) {
             request.deadlineMs = 0;
         }
+        long rates = state.fees.ratesOf(accountAddress) & -request.entersOrder();
+        request.makerRate = FeeSchedules.maker(rates);
+        request.takerRate = FeeSchedules.taker(rates);
         Writer out = outbox.begin();
         if (request.action() == Incoming.AMEND) {
             writeAmend(request, out);

@@ -12,6 +12,7 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.SinceRules5;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.LogCommand;
@@ -74,7 +75,7 @@ public final class OmsMachine implements Machine {
         ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
         settlement = new Settlement(group, state, receipts, reporter, trades, changes);
         administration = new Administration(state, treasury, sessions, matching, changes);
-        opening = new Opening(state, changes, this::settledThrough);
+        opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
         queries = new Queries(group, state, receipts, reporter, treasury, matching.states);
     }
@@ -236,6 +237,9 @@ public final class OmsMachine implements Machine {
         }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
+        }
+        if (call instanceof OmsCall.Admin admin && admin.change() instanceof SinceRules5 && !state.venue.hasRules5()) {
+            return "this change needs version 5 of the rules; finish the upgrade first";
         }
         return isRevoked(caller) ? "this key is revoked" : CallRules.objection(caller, query, call);
     }

@@ -42,6 +42,8 @@ final class OmsState {
     final PeerGroups peers = new PeerGroups(sinceRules3);
     final UncountedReduces uncounted = new UncountedReduces(sinceRules3);
     final BusConsumers busConsumers = new BusConsumers(sinceRules4);
+    final FeeSchedules fees = new FeeSchedules(sinceRules5, accounts);
+    final House house = new House(sinceRules5);
 
     /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */
     final LongArray busGroups = sinceRules4.array(1);

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
@@ -20,11 +21,13 @@ final class Opening {
         ASSETS,
         LISTINGS,
         REVOCATIONS,
-        BALANCES
+        BALANCES,
+        HOUSE
     }
 
     private static final Section[] SECTIONS = Section.values();
 
+    private final int group;
     private final OmsState state;
     private final ChangeWriter changes;
     private final IntToLongFunction settledThrough;
@@ -35,7 +38,8 @@ final class Opening {
     private long balances;
 
     /** {@code settledThrough} gives the last result that has been applied of a matching group. */
-    Opening(OmsState state, ChangeWriter changes, IntToLongFunction settledThrough) {
+    Opening(int group, OmsState state, ChangeWriter changes, IntToLongFunction settledThrough) {
+        this.group = group;
         this.state = state;
         this.changes = changes;
         this.settledThrough = settledThrough;
@@ -77,6 +81,7 @@ final class Opening {
             case LISTINGS -> state.venue.highestInstrument() + 1;
             case REVOCATIONS -> state.revocations.keys().size();
             case BALANCES -> state.holdings.count();
+            case HOUSE -> state.house.assetLimit();
         };
     }
 
@@ -94,6 +99,7 @@ final class Opening {
             case LISTINGS -> state.venue.matchingGroup(at) == 0 ? null : state.venue.listing(at);
             case REVOCATIONS -> ChangeWriter.revoked(state.revocations.keys().get(at));
             case BALANCES -> balance(at + 1);
+            case HOUSE -> state.house.balance(at) == 0 ? null : houseBalance(at);
         };
     }
 
@@ -116,6 +122,11 @@ final class Opening {
         balances++;
         return new Change.OpeningBalance(
                 state.accounts.getInt(holdings.slot(holding), Accounts.ID), holdings.asset(holding), units);
+    }
+
+    private Change.Event houseBalance(int asset) {
+        balances++;
+        return new Change.OpeningBalance(AccountRange.houseOf(group), asset, state.house.balance(asset));
     }
 
     private void write(Change.@Nullable Event event) {

@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.NoOtherCase;
@@ -60,8 +61,13 @@ final class Queries {
         } else if (query instanceof OmsCall.GetBalances get) {
             boolean stranger = get.account() == get.lastAccount()
                     && get.afterAsset() < 0
+                    && get.account() != AccountRange.houseOf(group)
                     && !state.accounts.isPlaced(get.account());
             return stranger ? unknown(get.account()) : balances(get);
+        } else if (query instanceof OmsCall.GetFees get) {
+            return get.account() == 0 || state.accounts.isPlaced(get.account())
+                    ? state.fees.describe(state.accounts.slot(get.account()))
+                    : unknown(get.account());
         } else if (query instanceof OmsCall.GetOpenOrders get) {
             return state.accounts.isPlaced(get.account()) ? openOrders(get) : unknown(get.account());
         } else if (query instanceof OmsCall.GetOrder get) {
@@ -186,6 +192,22 @@ final class Queries {
                     page.add(new Balance(
                             accountId, asset, state.holdings.available(holding), state.holdings.frozen(holding)));
                 }
+            }
+        }
+        return withHouse(get, page, looks);
+    }
+
+    /** The house account comes last, with the assets of which it has any. */
+    private OmsReply withHouse(OmsCall.GetBalances get, List<Balance> page, int looksSoFar) {
+        int house = AccountRange.houseOf(group);
+        long first = get.account() == house ? Math.max(get.afterAsset(), -1) + 1L : 0;
+        int limit = get.account() <= house && house <= get.lastAccount() ? state.house.assetLimit() : 0;
+        for (int asset = (int) Math.min(first, limit), looks = looksSoFar; asset < limit; asset++) {
+            if (page.size() == PAGE_ITEMS || looks++ >= PAGE_LOOKS) {
+                return balances(page, true, house, asset - 1);
+            }
+            if (state.house.balance(asset) != 0) {
+                page.add(new Balance(house, asset, state.house.balance(asset), 0));
             }
         }
         return balances(page, false, 0, 0);

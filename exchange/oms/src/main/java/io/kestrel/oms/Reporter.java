@@ -5,6 +5,7 @@ import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.TradeId;
@@ -56,10 +57,12 @@ final class Reporter {
     }
 
     /** Called once the order has counted the fill, but before the lots are taken off. */
-    void filled(OrderCursor order, FlatResult fill, boolean maker, int group, long resultId) {
+    void filled(OrderCursor order, FlatResult fill, boolean maker, Postings postings, int group, long resultId) {
         describe(order, fill.quantity, filled);
         filled.price = fill.price;
         filled.maker = maker;
+        filled.fee = -postings.units(Postings.FEE);
+        filled.feeAsset = filled.fee == 0 ? 0 : postings.asset(Postings.FEE);
         filled.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
         filled.group = group;
         filled.resultId = resultId;

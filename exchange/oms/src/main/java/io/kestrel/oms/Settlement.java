@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.FlatResult;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Postings;
@@ -25,6 +26,7 @@ final class Settlement {
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
+    private final House house;
     private final Collateral collateral;
     private final Amends amends;
     private final SentRequests sent;
@@ -46,6 +48,7 @@ final class Settlement {
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
+        house = state.house;
         collateral = new Collateral(state);
         amends = state.amends;
         sent = state.sent;
@@ -122,7 +125,8 @@ final class Settlement {
         if (!covers(fill)
                 || order.buys() != buys
                 || betterBy < 0
-                || !postings.setToFill(venue, fill.instrument, buys, fill.price, fill.quantity)) {
+                || !postings.setToFill(venue, fill.instrument, buys, fill.price, fill.quantity)
+                || ((fill.makerRate | fill.takerRate) != 0 && !chargeFees(fill, maker))) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
@@ -131,10 +135,22 @@ final class Settlement {
         for (int posting = Postings.PAYMENT + 1; posting < postings.count(); posting++) {
             order.account.post(postings.asset(posting), postings.units(posting));
         }
+        if (postings.houseUnits() != 0) {
+            house.credit(postings.houseAsset(), postings.houseUnits());
+        }
         order.countFill(fill.quantity, betterBy * fill.quantity);
-        reporter.filled(order, fill, maker, group, resultId);
+        reporter.filled(order, fill, maker, postings, group, resultId);
         order.take(fill.quantity);
         return true;
+    }
+
+    /** Returns false for rates that no order can have. Earlier rules pass over them. */
+    private boolean chargeFees(FlatResult fill, boolean maker) {
+        if (!venue.hasRules5()) {
+            return true;
+        }
+        postings.chargeRates(maker, fill.makerRate, fill.takerRate);
+        return FeeRates.areValid(fill.makerRate, fill.takerRate);
     }
 
     private void onOtherResult(FlatResult result, int group) {
@@ -221,6 +237,8 @@ final class Settlement {
         trade.takerBuys = fill.takerBuys != 0;
         trade.buyerRequest = fill.takerBuys != 0 ? fill.request : fill.makerRequest;
         trade.sellerRequest = fill.takerBuys != 0 ? fill.makerRequest : fill.request;
+        trade.makerFee = postings.makerFee();
+        trade.takerFee = postings.takerFee();
         trade.write(trades.begin());
         trades.end();
     }

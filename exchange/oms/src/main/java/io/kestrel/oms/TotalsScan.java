@@ -17,6 +17,7 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral, Orde
     private static final int DEPOSITS = 0;
     private static final int HOLDINGS = 1;
     private static final int ORDERS = 2;
+    private static final int HOUSE = 3;
     private static final int PAGE_ROWS = 16_384;
 
     private static final class Sums {
@@ -31,13 +32,13 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral, Orde
     }
 
     OmsReply page(OmsCall.GetTotals at) {
-        if (at.section() < DEPOSITS || at.section() > ORDERS || at.row() < 0) {
+        if (at.section() < DEPOSITS || at.section() > HOUSE || at.row() < 0) {
             return new OmsReply.Failed("totals have no page at section " + at.section() + ", row " + at.row());
         }
         Int2ObjectHashMap<Sums> byAsset = new Int2ObjectHashMap<>();
         int section = at.section();
         int row = at.row();
-        for (int budget = PAGE_ROWS; budget > 0 && section <= ORDERS; budget--) {
+        for (int budget = PAGE_ROWS; budget > 0 && section <= HOUSE; budget--) {
             if (row < rows(section)) {
                 add(section, row++, byAsset);
             } else {
@@ -50,13 +51,14 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral, Orde
                 totals.add(new AssetTotal(asset, sums.deposited, sums.available, sums.frozen, sums.needed)));
         totals.sort(Comparator.comparingInt(AssetTotal::asset));
         return new OmsReply.Totals(
-                state.holdings.version(), totals, section <= ORDERS, new OmsCall.GetTotals(section, row));
+                state.holdings.version(), totals, section <= HOUSE, new OmsCall.GetTotals(section, row));
     }
 
     private int rows(int section) {
         return switch (section) {
             case DEPOSITS -> treasury.assetLimit();
             case HOLDINGS -> state.holdings.count() + 1;
+            case HOUSE -> state.house.assetLimit();
             default -> state.orders.limit();
         };
     }
@@ -66,8 +68,10 @@ record TotalsScan(OmsState state, Treasury treasury, Collateral collateral, Orde
             sums(byAsset, row).deposited += treasury.deposited(row);
         } else if (section == HOLDINGS && row != Pool.NONE) {
             Sums sums = sums(byAsset, state.holdings.asset(row));
-            sums.available += state.holdings.available(row);
+            sums.available += state.holdings.wrappedAvailable(row);
             sums.frozen += state.holdings.frozen(row);
+        } else if (section == HOUSE && state.house.balance(row) != 0) {
+            sums(byAsset, row).available += state.house.balance(row);
         } else if (section == ORDERS && state.orders.isInUse(row)) {
             order.moveTo(row);
             sums(byAsset, state.holdings.asset(OpenOrders.holding(order.address()))).needed += collateral.heldBy(order);

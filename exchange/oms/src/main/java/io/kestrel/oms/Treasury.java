@@ -2,6 +2,7 @@ package io.kestrel.oms;
 
 import static io.kestrel.oms.RefusedException.refuseIf;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.OmsChange.Transfer;
@@ -83,13 +84,20 @@ final class Treasury {
                     Transfer.OVERLOADED + ": a disk or a stream's budget is used up; "
                             + "once kestrel status is clear, send the transfer under a new key");
             rehearse(transfer.movements());
-            new Occupancy(state).requireRoomFor(transfer.movements());
+            new Occupancy(state)
+                    .requireRoomFor(transfer.movements().stream()
+                            .filter(moved -> !isHouses(moved))
+                            .toList());
         });
         state.holdings.raiseVersion();
         List<Change.Event> moved = new ArrayList<>();
         for (Movement movement : transfer.movements()) {
-            int holding = state.holdings.open(state.accounts.open(movement.account()), movement.asset());
-            state.holdings.credit(holding, movement.amount());
+            if (isHouses(movement)) {
+                state.house.credit(movement.asset(), movement.amount());
+            } else {
+                int holding = state.holdings.open(state.accounts.open(movement.account()), movement.asset());
+                state.holdings.credit(holding, movement.amount());
+            }
             deposited.grow(movement.asset() + 1);
             deposited.add(movement.asset(), movement.amount());
             moved.add(new Change.Transferred(
@@ -120,10 +128,17 @@ final class Treasury {
             int slot = state.accounts.slot(movement.account());
             int asset = movement.asset();
             long amount = movement.amount();
-            check(state.accounts.isPlaced(movement.account()), movement, "the account is not in this group");
+            check(
+                    isHouses(movement) || state.accounts.isPlaced(movement.account()),
+                    movement,
+                    "the account is not in this group");
             check(isKnown(asset), movement, "the asset is unknown");
             Holding holding = new Holding(movement.account(), asset);
-            long available = balances.getOrDefault(holding, state.holdings.available(state.holdings.find(slot, asset)));
+            long available = balances.getOrDefault(
+                    holding,
+                    isHouses(movement)
+                            ? state.house.balance(asset)
+                            : state.holdings.available(state.holdings.find(slot, asset)));
             long supply = supplies.getOrDefault(asset, deposited(asset));
             if (amount < 0) {
                 check(!state.accounts.has(slot, Accounts.STOPPED), movement, "the account is stopped");
@@ -135,6 +150,10 @@ final class Treasury {
             balances.put(holding, available + amount);
             supplies.put(asset, supply + amount);
         }
+    }
+
+    private boolean isHouses(Movement movement) {
+        return movement.account() == AccountRange.houseOf(group) && state.venue.hasRules5();
     }
 
     private boolean isKnown(int asset) {

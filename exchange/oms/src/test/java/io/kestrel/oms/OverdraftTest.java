@@ -127,7 +127,7 @@ class OverdraftTest {
         state.holdings.credit(holding, 10);
         TestStream changes = new TestStream();
 
-        new Opening(state, new ChangeWriter(state, changes, new TestStream()), group -> 0)
+        new Opening(1, state, new ChangeWriter(state, changes, new TestStream()), group -> 0)
                 .start(Change.Cause.RESTORE, 1);
 
         assertThat(TestStream.decode(changes.block(0, changes.lastId()), Change.CODEC::read))

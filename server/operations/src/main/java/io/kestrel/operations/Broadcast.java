@@ -47,6 +47,9 @@ final class Broadcast {
                 OmsReply.Venue venue = first.venue();
                 return limits.equals(new OmsChange.SetLimits(0, venue.ordersPerSecond(), venue.openOrdersLimit()));
             });
+        } else if (change instanceof OmsChange.SetFees fees) {
+            atOnce(1, first -> first.change(fees));
+            followFirst(fees, first -> fees.rates().contains(first.fees(0).rates()));
         } else {
             atOnce(groups.size(), group -> group.change(change));
         }

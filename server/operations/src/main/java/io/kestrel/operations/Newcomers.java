@@ -6,6 +6,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -56,7 +57,7 @@ final class Newcomers {
         }
     }
 
-    /** An order-management group without accounts takes the first group's halts, limits and rules. */
+    /** An order-management group without accounts takes the first group's halts, limits, rules and fees. */
     void copySettings() {
         copySettings(venue.groups());
     }
@@ -87,6 +88,12 @@ final class Newcomers {
         }
         if (own.rulesVersion() < first.rulesVersion()) {
             group.change(new OmsChange.SetRules(first.rulesVersion()));
+        }
+        if (first.rulesVersion() >= 5) {
+            FeeRates rates = source.fees(0).rates();
+            if (!rates.equals(group.fees(0).rates())) {
+                group.change(new OmsChange.SetFees(0, List.of(rates)), own);
+            }
         }
         Map<Integer, TradingState> states = new HashMap<>();
         Venue.instrumentsOf(group)

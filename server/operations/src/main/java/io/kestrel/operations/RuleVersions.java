@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
@@ -28,6 +29,34 @@ public final class RuleVersions {
         }
         this.cluster = cluster;
         this.group = group;
+    }
+
+    /** For a feature of the fifth rules, which a group or a ledger of 0.4.0 would pass over. A ledger that is down is not asked. */
+    public static void requireFifthEverywhere(Cluster cluster) throws IOException {
+        Maintenance maintenance = new Maintenance(cluster, line -> {});
+        for (String group : cluster.config().replicatedGroups()) {
+            if (!Streams.kind(group).equals("bus")) {
+                maintenance.askLeader(group, leader -> {
+                    if (Rules.CODEC
+                                    .decode(leader.control(NodeMessage.GetRules::new, TIMEOUT))
+                                    .started()
+                            < 5) {
+                        throw new KestrelException(
+                                group + " has not started version 5 of its rules; finish the upgrade first");
+                    }
+                });
+            }
+        }
+        for (ClusterStatus.NodeState ledger : cluster.status().group(NodeConfig.LEDGER)) {
+            if (ledger.role().equals("serving")) {
+                try {
+                    cluster.node(ledger.name()).control(NodeMessage.GetRules::new, TIMEOUT);
+                } catch (KestrelException e) {
+                    throw new KestrelException(
+                            ledger.name() + " could not store what this changes; upgrade it first", e);
+                }
+            }
+        }
     }
 
     /** Asks the members that the group's leader names. Fails unless every one answers. */

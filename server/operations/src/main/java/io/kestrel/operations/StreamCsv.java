@@ -50,12 +50,12 @@ public final class StreamCsv {
         switch (Streams.kind(stream)) {
             case "results" -> {
                 columns =
-                        "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id";
+                        "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id,maker_rate,taker_rate";
                 fields = this::result;
             }
             case "trades" -> {
                 columns =
-                        "group,result_id,instrument,buyer,seller,price,quantity,time_ms,trade_id,taker_side,buyer_request,seller_request";
+                        "group,result_id,instrument,buyer,seller,price,quantity,time_ms,trade_id,taker_side,buyer_request,seller_request,maker_fee,taker_fee";
                 fields = this::trade;
             }
             case "changes" -> {
@@ -114,6 +114,8 @@ public final class StreamCsv {
         field(row, amended ? result.open : result.quantity, result.kind != Result.Kind.MISSED);
         time(row, result.timeMs);
         tradeId(row, fill ? TradeId.of(sourceGroup, id, result) : null);
+        field(row, result.makerRate, fill);
+        field(row, result.takerRate, fill);
     }
 
     @EveryField(of = Trade.class, except = "generation")
@@ -131,6 +133,8 @@ public final class StreamCsv {
         row.append(!detailed ? "," : trade.takerBuys ? ",buy" : ",sell");
         field(row, trade.buyerRequest, detailed);
         field(row, trade.sellerRequest, detailed);
+        field(row, trade.makerFee);
+        field(row, trade.takerFee);
     }
 
     /** In the columns of a request. */

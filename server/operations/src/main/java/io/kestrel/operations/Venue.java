@@ -63,6 +63,10 @@ public final class Venue {
 
     /** The group that holds an account. All are asked at once, so one that is away holds up only its own accounts. */
     public OmsClient holderOf(int account) {
+        int house = AccountRange.groupOfHouse(account);
+        if (house >= 1 && house <= groups.size()) {
+            return groups.get(house - 1);
+        }
         CompletionService<Optional<OmsClient>> answers = new ExecutorCompletionService<>(CALLS);
         for (OmsClient group : groups) {
             var unused = answers.submit(() -> Optional.of(group)

@@ -4,6 +4,7 @@ import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Greedy;
 import io.kestrel.simulator.exchange.Halts;
 import io.kestrel.simulator.exchange.Shape;
+import io.kestrel.simulator.exchange.Tariffs;
 import io.kestrel.simulator.fault.LoneFault;
 import io.kestrel.simulator.fault.LostGroup;
 import io.kestrel.simulator.fault.Nemesis;
@@ -62,6 +63,8 @@ public final class Simulation {
         exchange.open();
         Optional<Halts> halts =
                 seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
+        Optional<Tariffs> tariffs =
+                seed > LAST_PLAIN_SEED && seed % 4 == 1 ? Optional.of(new Tariffs(exchange)) : Optional.empty();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
@@ -78,6 +81,7 @@ public final class Simulation {
                 exchange.traders().send((int) world.spread(1, world.chance(0.05) ? MOST_UNANSWERED : 8));
             }
             halts.filter(operator -> world.chance(0.1)).ifPresent(Halts::changeOne);
+            tariffs.filter(operator -> world.chance(0.05)).ifPresent(Tariffs::changeOne);
             if (world.chance(0.03)) {
                 exchange.topUp();
             }

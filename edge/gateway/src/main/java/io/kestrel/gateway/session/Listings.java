@@ -15,7 +15,7 @@ public final class Listings {
     private final OmsGroup group;
     private final Map<String, Listed> bySymbol = new HashMap<>();
     private final Map<Integer, Listed> byId = new HashMap<>();
-    private final Map<Integer, String> assetSymbols = new HashMap<>();
+    private final Map<Integer, Asset> assetsById = new HashMap<>();
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
 
@@ -34,14 +34,19 @@ public final class Listings {
 
     /** Empty if the base had no name when it was last heard of. */
     public String baseSymbol(Listed listed) {
-        return assetSymbols.getOrDefault(listed.base(), "");
+        return asset(listed.base()).symbol();
+    }
+
+    /** As it was when it was last heard of. One that no listing uses counts in ones. */
+    public Asset asset(int id) {
+        Asset asset = assetsById.get(id);
+        return asset == null ? new Asset(id, "", "1") : asset;
     }
 
     /** An asset is named once, so a late answer cannot undo a newer one. */
     public void learn(List<Asset> assets) {
-        assets.stream()
-                .filter(asset -> !asset.symbol().isEmpty())
-                .forEach(asset -> assetSymbols.put(asset.id(), asset.symbol()));
+        assets.forEach(asset -> assetsById.merge(
+                asset.id(), asset, (old, given) -> given.symbol().isEmpty() ? old : given));
     }
 
     /** Whether a refresh could find another instrument for the symbol. */

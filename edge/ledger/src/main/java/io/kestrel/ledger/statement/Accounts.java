@@ -141,8 +141,28 @@ final class Accounts {
                 trade.timeMs == 0 ? "" : Long.toString(buys ? trade.buyerRequest : trade.sellerRequest));
         // 0.1.0 gave a trade no time.
         long timeMs = trade.timeMs == 0 ? period.start.timeMs() : trade.timeMs;
-        for (int posting = 0; posting < postings.count(); posting++) {
+        boolean maker = buys != trade.takerBuys;
+        postings.charge(maker, trade.makerFee, trade.takerFee);
+        for (int posting = 0; posting < Postings.FEE; posting++) {
             enter(timeMs, account, postings.asset(posting), postings.units(posting), reason);
+        }
+        long fee = postings.units(Postings.FEE);
+        if (fee != 0) {
+            Entry.Kind kind = fee > 0 ? Entry.Kind.REBATE : Entry.Kind.FEE;
+            enter(
+                    timeMs,
+                    account,
+                    postings.asset(Postings.FEE),
+                    fee,
+                    () -> reason.get().as(kind));
+        }
+        if (postings.houseUnits() != 0) {
+            enter(
+                    timeMs,
+                    period.house,
+                    postings.houseAsset(),
+                    postings.houseUnits(),
+                    () -> reason.get().as(Entry.Kind.FEE));
         }
     }
 

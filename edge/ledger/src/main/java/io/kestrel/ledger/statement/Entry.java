@@ -17,7 +17,9 @@ record Entry(long timeMs, long holding, Accounts accounts, long units, Supplier<
         DEPOSIT,
         BUY,
         SELL,
-        WITHDRAWAL
+        WITHDRAWAL,
+        FEE,
+        REBATE
     }
 
     /**
@@ -29,6 +31,10 @@ record Entry(long timeMs, long holding, Accounts accounts, long units, Supplier<
     record Reason(Kind kind, String reference, String instrument, String price, String quantity, String order) {
         Reason(Kind kind, String reference) {
             this(kind, reference, "", "", "", "");
+        }
+
+        Reason as(Kind other) {
+            return new Reason(other, reference, instrument, price, quantity, order);
         }
     }
 

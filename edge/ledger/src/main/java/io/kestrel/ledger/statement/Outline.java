@@ -62,7 +62,11 @@ final class Outline {
                 // A group that starts again has been restored from a backup of 0.1.0.
                 boolean again = started.cause() == Change.Cause.START && !periods.isEmpty();
                 periods.add(new Period(
-                        changes.id(), change, again ? Change.Cause.RESTORE : started.cause(), periods.isEmpty()));
+                        group,
+                        changes.id(),
+                        change,
+                        again ? Change.Cause.RESTORE : started.cause(),
+                        periods.isEmpty()));
                 settled = new Long2LongHashMap(0);
             } else if (!periods.isEmpty()) {
                 note(periods.get(periods.size() - 1), change.event());

@@ -1,5 +1,6 @@
 package io.kestrel.ledger.statement;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Trade;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Period {
     final Change start;
     final int generation;
+    final int house;
     final Entry.Kind kind;
 
     /** It is the first in the record, and yet follows a restore or a forced admission. */
@@ -30,7 +32,9 @@ final class Period {
     @Nullable
     Long2LongHashMap unmarked;
 
-    Period(long startId, Change start, Change.Cause cause, boolean first) {
+    Period(int group, long startId, Change start, Change.Cause cause, boolean first) {
+        house = AccountRange.houseOf(group);
+        accounts.add(house);
         this.lacksPast = first && cause != Change.Cause.START;
         this.start = start;
         this.generation = Generations.of(startId);

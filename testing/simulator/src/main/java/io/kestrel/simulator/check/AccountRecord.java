@@ -1,5 +1,6 @@
 package io.kestrel.simulator.check;
 
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
@@ -32,11 +33,18 @@ public final class AccountRecord {
                     report.timeMs,
                     amended
                             ? report.open + " open"
-                            : report.kind == Report.Kind.FILL ? report.tradeId().toString() : "");
+                            : report.kind == Report.Kind.FILL
+                                    ? report.tradeId() + fee(report.fee, report.feeAsset)
+                                    : "");
         }
 
-        /** {@code request} is the taker's or the maker's. */
-        static Execution of(Result result, long request, TradeId id) {
+        private static String fee(long units, int asset) {
+            return units == 0 ? "" : " for " + units + " of asset " + asset;
+        }
+
+        /** For the taker's order, or the maker's. */
+        static Execution of(Result result, boolean maker, TradeId id) {
+            long request = maker ? result.makerRequest : result.request;
             boolean amended = result.kind == Result.Kind.AMENDED;
             return new Execution(
                     Report.Kind.valueOf(result.kind.name()),
@@ -45,7 +53,13 @@ public final class AccountRecord {
                     result.price,
                     result.quantity,
                     result.timeMs,
-                    amended ? result.open + " open" : result.kind == Result.Kind.FILL ? id.toString() : "");
+                    amended ? result.open + " open" : result.kind == Result.Kind.FILL ? id + fee(result, maker) : "");
+        }
+
+        private static String fee(Result fill, boolean maker) {
+            Market market = Market.of(fill.instrument);
+            long units = maker ? market.makerFee(fill) : market.takerFee(fill);
+            return fee(units, market.assetOf(fill.takerBuys != (maker && units > 0)));
         }
     }
 
@@ -57,6 +71,9 @@ public final class AccountRecord {
     private long lastReport;
     private boolean lostReports;
     private boolean cancelsOnDisconnect;
+
+    /** Each pair that it has been given, with the last request that it had made when the pair was certainly replaced. */
+    private final Map<FeeRates, Long> ratesUntil = new HashMap<>(Map.of(FeeRates.NONE, Long.MAX_VALUE));
 
     public AccountRecord(int account) {
         this.account = account;
@@ -73,6 +90,20 @@ public final class AccountRecord {
 
     public boolean cancelsOnDisconnect() {
         return cancelsOnDisconnect;
+    }
+
+    /** Its orders may have these rates from now on. */
+    public void mayPay(FeeRates rates) {
+        ratesUntil.put(rates, Long.MAX_VALUE);
+    }
+
+    /** The requests that it has yet to make must have them. */
+    public void mustPay(FeeRates rates) {
+        ratesUntil.replaceAll((other, until) -> other.equals(rates) ? until : Math.min(until, lastRequest()));
+    }
+
+    boolean mayHavePaid(Request order) {
+        return order.number <= ratesUntil.getOrDefault(new FeeRates(order.makerRate, order.takerRate), 0L);
     }
 
     public long lastRequest() {

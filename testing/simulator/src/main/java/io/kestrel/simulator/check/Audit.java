@@ -15,6 +15,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.check.AccountRecord.Answer;
 import io.kestrel.simulator.check.AccountRecord.Execution;
 import io.kestrel.simulator.check.Violation.Rule;
@@ -164,6 +165,9 @@ public final class Audit {
         if (request.entersOrder() && marked != protects) {
             throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, id + " has the wrong mark for cancel-on-disconnect");
         }
+        if (request.entersOrder() && !accounts.get(request.account - 1).mayHavePaid(forwarded)) {
+            throw new Violation(Rule.FUNDS, id + " has fee rates that were not its account's");
+        }
         Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
         boolean waitsTwice = parts.entrySet().stream()
                 .anyMatch(old ->
@@ -208,7 +212,15 @@ public final class Audit {
     /** The trader's own copy, unless that is a mass cancel on every instrument, which is forwarded once for each. */
     private Request asSent(Request forwarded) {
         Request sent = accounts.get(forwarded.account - 1).request(forwarded.number);
-        return sent.instrument == 0 && sent.action == forwarded.action ? forwarded : sent;
+        if (sent.instrument == 0 && sent.action == forwarded.action) {
+            return forwarded;
+        }
+        Writer bytes = new Writer();
+        sent.write(bytes);
+        Request copy = new Request().read(new Reader().wrap(bytes.view()));
+        copy.makerRate = forwarded.makerRate;
+        copy.takerRate = forwarded.takerRate;
+        return copy;
     }
 
     private void checkTrades(int group, List<Result> results) {
@@ -218,7 +230,7 @@ public final class Audit {
                 Result result = results.get(i);
                 if (result.kind == Result.Kind.FILL && (result.account - 1) % omsGroups + 1 == oms) {
                     Trade trade = tradeOf(group, i + 1, result);
-                    funds.settle(trade, Market.of(trade.instrument));
+                    funds.settle(trade, Market.of(trade.instrument), account -> (account - 1) % omsGroups + 1);
                     expected.add(fields(trade));
                 }
             }
@@ -231,9 +243,9 @@ public final class Audit {
     }
 
     private void expectReports(Result result, TradeId id) {
-        executionsOf(result.account).add(Execution.of(result, result.request, id));
+        executionsOf(result.account).add(Execution.of(result, false, id));
         if (result.kind == Result.Kind.FILL) {
-            executionsOf(result.makerAccount).add(Execution.of(result, result.makerRequest, id));
+            executionsOf(result.makerAccount).add(Execution.of(result, true, id));
         }
     }
 
@@ -294,6 +306,8 @@ public final class Audit {
         trade.takerBuys = fill.takerBuys;
         trade.buyerRequest = fill.takerBuys ? fill.request : fill.makerRequest;
         trade.sellerRequest = fill.takerBuys ? fill.makerRequest : fill.request;
+        trade.makerFee = Market.of(fill.instrument).makerFee(fill);
+        trade.takerFee = Market.of(fill.instrument).takerFee(fill);
         return trade;
     }
 
@@ -308,7 +322,9 @@ public final class Audit {
                 t.timeMs,
                 t.takerBuys,
                 t.buyerRequest,
-                t.sellerRequest);
+                t.sellerRequest,
+                t.makerFee,
+                t.takerFee);
     }
 
     private static List<Object> fields(Result r) {
@@ -324,6 +340,8 @@ public final class Audit {
                 r.price,
                 r.quantity,
                 r.open,
-                r.timeMs);
+                r.timeMs,
+                r.makerRate,
+                r.takerRate);
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -61,7 +62,7 @@ final class BackOffice {
     private void post(Trade trade) {
         if (trade.resultId > settledThrough.getOrDefault(trade.matchingGroup, 0L)) {
             Change.Listed listed = requireNonNull(listings.get(trade.instrument), "a traded instrument's listing");
-            funds.settle(trade, Market.of(listed));
+            funds.settle(trade, Market.of(listed), account -> (account - 1) % omsGroups + 1);
         }
     }
 
@@ -80,6 +81,7 @@ final class BackOffice {
     }
 
     private boolean isOwn(int account) {
-        return (account - 1) % omsGroups + 1 == group;
+        int house = AccountRange.groupOfHouse(account);
+        return (house != 0 ? house : (account - 1) % omsGroups + 1) == group;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.check;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Trade;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /** What every account should hold, worked out from deposits, fills and open orders alone. */
 public final class Funds {
@@ -20,13 +22,33 @@ public final class Funds {
         totals.merge(new Holding(account, asset), amount, Math::addExact);
     }
 
-    void settle(Trade trade, Market market) {
+    /** {@code groupOf} gives an account's order-management group. */
+    void settle(Trade trade, Market market, IntUnaryOperator groupOf) {
         long cost = trade.price * trade.quantity * market.quoteUnits();
         long amount = trade.quantity * market.baseUnits();
         deposit(trade.buyer, market.quote(), -cost);
         deposit(trade.seller, market.quote(), cost);
         deposit(trade.buyer, market.base(), amount);
         deposit(trade.seller, market.base(), -amount);
+
+        int taker = trade.takerBuys ? trade.buyer : trade.seller;
+        int maker = trade.takerBuys ? trade.seller : trade.buyer;
+        int takersHouse = AccountRange.houseOf(groupOf.applyAsInt(taker));
+        move(taker, takersHouse, market.assetOf(trade.takerBuys), trade.takerFee);
+        if (trade.makerFee < 0) {
+            move(takersHouse, maker, market.assetOf(trade.takerBuys), -trade.makerFee);
+        } else {
+            move(
+                    maker,
+                    AccountRange.houseOf(groupOf.applyAsInt(maker)),
+                    market.assetOf(!trade.takerBuys),
+                    trade.makerFee);
+        }
+    }
+
+    private void move(int from, int to, int asset, long units) {
+        deposit(from, asset, -units);
+        deposit(to, asset, units);
     }
 
     /** The price is the order's latest, after any amends. */

@@ -3,6 +3,7 @@ package io.kestrel.simulator.check;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Terms;
 import java.util.List;
 
@@ -25,6 +26,25 @@ public record Market(int id, int base, int quote, String tick, String lot, long 
         Instrument it = listed.instrument();
         Terms terms = listed.terms();
         return new Market(it.id(), it.base(), it.quote(), it.tick(), it.lot(), terms.baseUnits(), terms.quoteUnits());
+    }
+
+    /** What a buyer or a seller receives. */
+    int assetOf(boolean buyer) {
+        return buyer ? base : quote;
+    }
+
+    long takerFee(Result fill) {
+        return proceeds(fill, fill.takerBuys) * fill.takerRate / 1_000_000;
+    }
+
+    long makerFee(Result fill) {
+        return fill.makerRate >= 0
+                ? proceeds(fill, !fill.takerBuys) * fill.makerRate / 1_000_000
+                : Math.max(-takerFee(fill), proceeds(fill, fill.takerBuys) * fill.makerRate / 1_000_000);
+    }
+
+    private long proceeds(Result fill, boolean buyer) {
+        return fill.quantity * (buyer ? baseUnits : fill.price * quoteUnits);
     }
 
     public Instrument listing(int matchingGroups) {
