@@ -64,6 +64,12 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--record", paramLabel = "OUT", description = "Keep the tape and the record in this folder.")
     private @Nullable Path recordFolder;
 
+    @Option(
+            names = "--nodes-by",
+            paramLabel = "KESTREL",
+            description = "Another build's kestrel command, from 0.4.0 on, which runs the nodes. Default: this one.")
+    private @Nullable Path nodesBy;
+
     @Mixin
     private WorkloadOptions workload;
 
@@ -76,7 +82,7 @@ final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--seconds must be at least 1, and --warm-up at least 0");
         }
         Figures figures;
-        try (ScratchCluster scratch = cluster.create(connections)) {
+        try (ScratchCluster scratch = cluster.create(connections, nodesBy)) {
             ClusterConfig config = scratch.cluster().config();
             int length = warmUp + seconds;
             int chosenRate = rate != null ? rate : Benchmark.rateFor(Host.local(), length);
@@ -92,6 +98,7 @@ final class BenchCommand implements Callable<Integer> {
                     .run());
         }
         System.out.println();
+        figures.threads().forEach(System.out::println);
         figures.stages().forEach(System.out::println);
         figures.table().forEach(System.out::println);
         System.out.println(figures.line());

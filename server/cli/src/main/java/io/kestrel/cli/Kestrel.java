@@ -96,6 +96,7 @@ public final class Kestrel {
             // Load and checks
             DemoCommand.class,
             BenchCommand.class,
+            BenchBareCommand.class,
             BenchAccessCommand.class,
             TapeCommand.class,
             LoadCommand.class,

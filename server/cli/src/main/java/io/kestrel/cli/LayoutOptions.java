@@ -4,8 +4,10 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,27 @@ final class LayoutOptions {
             paramLabel = "HOST:PORT",
             description = "Publish to these Kafka bootstrap servers, separated by commas, and run no bus nodes.")
     private @Nullable String kafka;
+
+    /** Stands in for these two options where they were not given. */
+    void defaultTo(IntSupplier usualPort, int usualAccounts) {
+        port = port == null ? usualPort.getAsInt() : port;
+        accounts = accounts == null ? usualAccounts : accounts;
+    }
+
+    /** The options again, for another command. */
+    List<String> toArguments() {
+        List<String> arguments = new ArrayList<>();
+        choices().stream()
+                .filter(choice -> choice.given() != null)
+                .forEach(choice -> arguments.add(choice.option() + "=" + choice.given()));
+        if (tls) {
+            arguments.add("--tls");
+        }
+        if (kafka != null) {
+            arguments.add("--kafka=" + kafka);
+        }
+        return arguments;
+    }
 
     Layout toLayout() {
         Layout layout = new Layout().tlsOnLoopback(tls);

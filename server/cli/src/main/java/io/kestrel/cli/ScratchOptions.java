@@ -1,20 +1,17 @@
 package io.kestrel.cli;
 
+import io.kestrel.lab.bench.OtherRelease;
+import io.kestrel.lab.bench.Release;
 import io.kestrel.lab.bench.ScratchCluster;
 import io.kestrel.operations.Layout;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.Spec;
 
 /** The shape and place of a cluster that lasts for one command. */
 final class ScratchOptions {
-    @Spec(Spec.Target.MIXEE)
-    private CommandSpec command;
-
     @Mixin
     private LayoutOptions layoutOptions;
 
@@ -26,14 +23,14 @@ final class ScratchOptions {
 
     /** Takes free ports and this many accounts, unless the options say otherwise. */
     ScratchCluster create(int accounts) throws IOException {
-        ParseResult given = command.commandLine().getParseResult();
+        return create(accounts, null);
+    }
+
+    /** The same, for the nodes of another build's command if there is one. */
+    ScratchCluster create(int accounts, @Nullable Path other) throws IOException {
+        layoutOptions.defaultTo(ScratchCluster::freePorts, accounts);
         Layout layout = layoutOptions.toLayout();
-        if (!given.hasMatchedOption("--port")) {
-            layout.port(ScratchCluster.freePorts());
-        }
-        if (!given.hasMatchedOption("--accounts")) {
-            layout.accounts(accounts);
-        }
-        return new ScratchCluster(parent, layout);
+        return new ScratchCluster(
+                parent, other == null ? new Release.Own(layout) : new OtherRelease(other, layoutOptions.toArguments()));
     }
 }

@@ -58,9 +58,13 @@ final class PreviousRelease {
         Files.move(unpacked, home);
     }
 
+    Path command() {
+        return home.resolve("kestrel");
+    }
+
     /** Runs that release's command, whose nodes are then of that release too. */
     Run run(TestCluster local, String command) {
-        List<String> line = new ArrayList<>(List.of(home.resolve("kestrel").toString()));
+        List<String> line = new ArrayList<>(List.of(command().toString()));
         line.addAll(List.of(command.split(" ", -1)));
         line.addAll(List.of("--config", Cluster.fileIn(local.dir()).toString()));
         return Run.of(line);
@@ -72,7 +76,7 @@ final class PreviousRelease {
 
     /** Its jar, which is built if need be. */
     Path jar() throws IOException {
-        Run.of(List.of(home.resolve("kestrel").toString(), "--version")).lines();
+        Run.of(List.of(command().toString(), "--version")).lines();
         try (var jars = Files.newDirectoryStream(home.resolve("target"), "kestrel-*.jar")) {
             return jars.iterator().next();
         }

@@ -61,6 +61,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private final Pace pace = new Pace();
     private long readNs = System.nanoTime();
     private long unreadSinceNs = readNs;
+    private long writtenNs = readNs;
     private volatile boolean failed;
     private boolean lingers;
 
@@ -206,6 +207,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     /** When a poll last left no socket unread. Called on the loop. */
     public long unreadSinceNs() {
         return unreadSinceNs;
+    }
+
+    /** When a turn last ended with all output offered to its sockets. Called on the loop. */
+    public long writtenNs() {
+        return writtenNs;
     }
 
     /** Waits until the loop has been closed or has failed. */
@@ -364,12 +370,18 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);
         }
+        boolean outputLeft = true;
         if (!running && !failed) {
             network.unwritten.writeAll();
         } else if (running && !(inputLeft && network.unwritten.leaveToSiblings())) {
-            workLeft |= network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
+            outputLeft = network.unwritten.writeSome() && network.unwritten.writeUntil(pace.nextPollNs());
+            workLeft |= outputLeft;
         }
-        pace.onWorked(nowNs, nanoTime());
+        long endNs = nanoTime();
+        if (!outputLeft) {
+            writtenNs = endNs;
+        }
+        pace.onWorked(nowNs, endNs);
         return workLeft;
     }
 

@@ -64,6 +64,11 @@ public final class Figures {
                 .orElse(List.of());
     }
 
+    /** Where the processor time went, as a table. */
+    public List<String> threads() {
+        return findings.threads().table();
+    }
+
     public List<String> table() {
         Workload workload = benchmark.workload();
         CheckedRecord record = findings.record();

@@ -24,6 +24,7 @@ public final class Scene {
     private static final Duration FIND = Duration.ofSeconds(30);
 
     private final Cluster cluster;
+    private final Release release;
     private final long startNs;
     private final Consumer<String> log;
     private final List<Mark> marks = new CopyOnWriteArrayList<>();
@@ -31,8 +32,9 @@ public final class Scene {
     /** A fault, and when it struck on the tape's clock. */
     public record Mark(String what, long tapeUs) {}
 
-    Scene(Cluster cluster, long startNs, Consumer<String> log) {
+    Scene(Cluster cluster, Release release, long startNs, Consumer<String> log) {
         this.cluster = cluster;
+        this.release = release;
         this.startNs = startNs;
         this.log = log;
     }
@@ -71,7 +73,7 @@ public final class Scene {
     /** Starts a node. For a replica, tells the user later how long it took to catch up with its leader. */
     void restart(NodeProcess node) throws IOException {
         long fromUs = tapeUs();
-        node.start();
+        release.start(cluster, node);
         if (cluster.config().replicatedGroups().contains(node.node().group())) {
             Threads.start("restart-timer", () -> timeCatchingUp(node.node(), fromUs));
         }

@@ -37,6 +37,7 @@ public final class ScratchCluster implements AutoCloseable {
     private static final int PORT_BLOCKS = 50;
 
     private final Path folder;
+    private final Release release;
     private final Cluster cluster;
     private final ExitHook hook;
     private final List<Thread> users = new CopyOnWriteArrayList<>();
@@ -45,10 +46,16 @@ public final class ScratchCluster implements AutoCloseable {
 
     /** Creates the cluster in a new folder under {@code parent}, and starts nothing. */
     public ScratchCluster(Path parent, Layout layout) throws IOException {
+        this(parent, new Release.Own(layout));
+    }
+
+    /** The same, for the nodes of any release. */
+    public ScratchCluster(Path parent, Release release) throws IOException {
+        this.release = release;
         folder = Files.createTempDirectory(Files.createDirectories(parent), "kestrel-");
         try {
             DataDisks.markThrowaway(folder);
-            cluster = Cluster.create(folder, layout);
+            cluster = release.create(folder);
         } catch (IOException | RuntimeException e) {
             IoUtil.delete(folder.toFile(), true);
             throw e;
@@ -99,6 +106,10 @@ public final class ScratchCluster implements AutoCloseable {
     @Override
     public void close() {
         hook.close();
+    }
+
+    Release release() {
+        return release;
     }
 
     boolean isClosing() {

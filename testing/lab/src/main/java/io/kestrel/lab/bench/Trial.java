@@ -14,7 +14,6 @@ import io.kestrel.lab.load.Share;
 import io.kestrel.lab.tape.Funding;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeFile;
-import io.kestrel.lab.verify.Verifier;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trial {
     private static final Duration RECOVERY = Duration.ofMinutes(2);
+    private static final long LAST_SECOND_US = 1_000_000;
 
     private final ScratchCluster scratch;
     private final Cluster cluster;
@@ -61,6 +62,7 @@ public final class Trial {
             Load.Played played,
             List<Scene.Mark> faults,
             CpuMeter cpu,
+            ThreadMeter threads,
             ClusterStatus before,
             ClusterStatus after,
             Optional<Stages> stages) {}
@@ -132,17 +134,16 @@ public final class Trial {
         Load.Options options = new Load.Options(funding, true, false, Share.WHOLE, threads, warmUp);
         log.accept("Starting " + cluster.config().nodes().size() + " processes in " + scratch.folder() + " ("
                 + Files.getFileStore(scratch.folder()).type() + ")");
-        Waiting.forResult(scratch.inBackground("up", cluster::up));
-        cluster.awaitWarm();
+        Waiting.forResult(scratch.inBackground("up", () -> scratch.release().up(cluster)));
         ClusterStatus before = cluster.status();
         log.accept("Depositing and connecting");
-        Director director = new Director();
+        Director director = new Director(before);
         Load.Played played = Load.play(cluster, tape, options, director);
         Waiting.forResult(director.scriptEnd);
         save(played.record());
         awaitRecovery();
         log.accept("Verifying the cluster");
-        Verifier.verify(cluster, finding -> log.accept("  " + finding));
+        scratch.release().verify(cluster, finding -> log.accept("  " + finding));
         ClusterStatus after = cluster.status();
         Optional<Stages> stages = Stages.of(cluster, after, played.startNs());
         log.accept("Checking every answer, result, trade and balance against a reference matcher");
@@ -152,6 +153,7 @@ public final class Trial {
                 played,
                 requireNonNull(director.scene).marks(),
                 requireNonNull(director.cpu),
+                requireNonNull(director.threadMeter),
                 before,
                 after,
                 stages);
@@ -185,17 +187,24 @@ public final class Trial {
     }
 
     private final class Director implements Load.Observer {
+        private final ClusterStatus before;
         private CompletableFuture<Boolean> scriptEnd = new CompletableFuture<>();
         private @Nullable Scene scene;
         private @Nullable CpuMeter cpu;
+        private @Nullable ThreadMeter threadMeter;
+
+        Director(ClusterStatus before) {
+            this.before = before;
+        }
 
         @Override
         public void onStarted(long startNs, List<ProcessHandle> players) {
-            Scene started = new Scene(cluster, startNs, log);
+            Scene started = new Scene(cluster, scratch.release(), startNs, log);
             scene = started;
             scriptEnd = scratch.inBackground("script", () -> script.run(started));
             cpu = new CpuMeter(cluster, players);
             cpu.sample(0);
+            threadMeter = new ThreadMeter(before, players);
         }
 
         @Override
@@ -216,7 +225,17 @@ public final class Trial {
                 Waiting.forResult(scriptEnd);
             }
             requireNonNull(cpu).sample(progress.tapeUs());
+            sampleThreads(requireNonNull(threadMeter), progress.tapeUs());
             log.accept(progress.toString());
+        }
+
+        /** Only as the measured time begins and ends, since each sample reads a thousand files. */
+        private void sampleThreads(ThreadMeter meter, long tapeUs) {
+            long dueUs =
+                    meter.samples() == 0 ? TimeUnit.MICROSECONDS.convert(warmUp) : tape.lengthUs() - LAST_SECOND_US;
+            if (meter.samples() < 2 && tapeUs >= dueUs) {
+                meter.sample();
+            }
         }
     }
 }

@@ -51,12 +51,7 @@ final class Lane implements DutyCycle {
     private static final long LEAST_SLEEP_NS = 50_000;
 
     /** A loop that rests between polls need not be woken by each answer. This too is added to measured waits. */
-    private static final long PACE_NS = 200_000;
-
-    /** Connections this busy send every turn, and it is turns, not requests, that fill the network with packets. */
-    private static final long BUSY_REQUESTS_PER_MS = 3;
-
-    private static final long BUSY_PACE_NS = 1_000_000;
+    private static final long PACE_NS = 100_000;
 
     /** Past 40,000 accounts heartbeats slow down, or idle connections would send more packets than the requests do. */
     private static final int ACCOUNTS_PER_HEARTBEAT_MS = 40;
@@ -96,6 +91,8 @@ final class Lane implements DutyCycle {
     private final Histogram lagUs = Waits.histogram();
     private int connected;
     private int nextRow;
+    private int writtenRows;
+    private long handedOverNs;
     private long wakeNs;
     private boolean holdsTurn;
     private boolean complained;
@@ -126,10 +123,9 @@ final class Lane implements DutyCycle {
         keys = IntStream.of(new TapeIndex(tape).accounts())
                 .mapToObj(target.keys())
                 .toList();
-        boolean busy = tape.rows() > BUSY_REQUESTS_PER_MS * keys.size() * Math.max(1_000, tape.lengthUs() / 1_000);
         loop.execute(() -> {
             loop.dialLoopbackFrom(source);
-            loop.pace(inOrder ? 0 : busy ? BUSY_PACE_NS : PACE_NS);
+            loop.pace(inOrder ? 0 : PACE_NS);
             loop.keepCoreWhileBusy();
             loop.shareWrites(target.writers());
         });
@@ -144,7 +140,7 @@ final class Lane implements DutyCycle {
         return samples;
     }
 
-    /** How late each request was handed to its connection. */
+    /** How late each request was written, at most: the time is taken once its loop has nothing left to write. */
     Histogram lagUs() {
         return lagUs;
     }
@@ -163,6 +159,7 @@ final class Lane implements DutyCycle {
         long startNs = scoreboard.startNs();
         long nowUs = Math.floorDiv(nowNs - startNs, NS_PER_US);
         long endUs = scoreboard.endUs();
+        timeWrites(startNs);
         for (int sent = 0; nextRow < tape.rows() && tape.dueUs(nextRow) < endUs; sent++) {
             long dueUs = tape.dueUs(nextRow);
             if (dueUs > nowUs) {
@@ -175,12 +172,24 @@ final class Lane implements DutyCycle {
             if (!sendNext()) {
                 return false;
             }
-            if (dueUs >= scoreboard.warmUpUs()) {
-                lagUs.recordValue(nowUs - dueUs);
-                sample(tape.account(nextRow - 1), tape.number(nextRow - 1), 0, nowUs);
-            }
+            handedOverNs = nowNs;
         }
         return false;
+    }
+
+    /** The loop writes after this cycle, so it is a later cycle that learns when. */
+    private void timeWrites(long startNs) {
+        if (loop.writtenNs() - handedOverNs < 0) {
+            return;
+        }
+        long writtenUs = (loop.writtenNs() - startNs) / NS_PER_US;
+        for (; writtenRows < nextRow; writtenRows++) {
+            long dueUs = tape.dueUs(writtenRows);
+            if (dueUs >= scoreboard.warmUpUs()) {
+                lagUs.recordValue(writtenUs - dueUs);
+                sample(tape.account(writtenRows), tape.number(writtenRows), 0, writtenUs);
+            }
+        }
     }
 
     private void sample(int account, long number, int isRead, long us) {

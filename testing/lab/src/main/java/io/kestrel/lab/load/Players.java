@@ -20,13 +20,13 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2IntHashMap;
 
-/** Spreads a tape's accounts over enough processes for their sockets, and enough lanes for their rate. */
+/** Spreads a tape's accounts over enough processes for their sockets, and enough lanes for their peak. */
 final class Players implements AutoCloseable {
-    /** With a system call for each request, a lane that sent more would fall behind in a burst. */
-    private static final int REQUESTS_PER_LANE_SECOND = 35_000;
+    /** With a system call for each request, a lane that sent more would fall behind. */
+    private static final int REQUESTS_PER_LANE_SECOND = 50_000;
 
-    /** A lane with this few accounts makes few calls, however many requests it sends. */
-    private static final int FEW_ACCOUNTS = 100;
+    /** A lane writes this few accounts' sockets in a third of a millisecond, however many requests it sends. */
+    private static final int FEW_ACCOUNTS = 50;
 
     private static final int BATCHED_REQUESTS_PER_LANE_SECOND = 400_000;
 
@@ -35,6 +35,9 @@ final class Players implements AutoCloseable {
     private static final double SHARE_OF_CORES = 0.3;
 
     private static final long US_PER_SECOND = 1_000_000;
+
+    /** A lane that falls behind in a shorter peak is late by little. */
+    private static final long PEAK_US = 10_000;
 
     private final List<PlayerProcess> processes = new ArrayList<>();
     private final Path scoreboardFile = Files.createTempFile(Path.of("/dev/shm"), "kestrel-load-", "");
@@ -54,7 +57,7 @@ final class Players implements AutoCloseable {
         this.accounts = accounts;
         inOrder = options.inOrder();
         processCount = (accounts.length - 1) / socketsPerProcess() + 1;
-        long rate = requests() * US_PER_SECOND / Math.max(US_PER_SECOND, tape.lengthUs());
+        long rate = (long) (peakRate(tape) * ((double) requests() / Math.max(1, tape.rows())));
         long wanted = options.threads() > 0
                 ? options.threads()
                 : Math.min(lanesFor(rate, accounts.length), (long) (Host.local().cores() * SHARE_OF_CORES));
@@ -151,6 +154,18 @@ final class Players implements AutoCloseable {
             }
         }
         return own;
+    }
+
+    /** Requests a second in the tape's busiest {@link #PEAK_US}. */
+    static long peakRate(Tape tape) {
+        int most = 0;
+        for (int first = 0, last = 0; last < tape.rows(); last++) {
+            while (tape.dueUs(first) <= tape.dueUs(last) - PEAK_US) {
+                first++;
+            }
+            most = Math.max(most, last - first + 1);
+        }
+        return most * (US_PER_SECOND / PEAK_US);
     }
 
     private static long lanesFor(long rate, int accounts) {

@@ -6,6 +6,7 @@ import io.kestrel.client.Bus;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.StreamReader;
+import io.kestrel.client.Subscription;
 import io.kestrel.lab.ExitHook;
 import io.kestrel.lab.Threads;
 import io.kestrel.lab.check.ResultRow;
@@ -13,8 +14,11 @@ import io.kestrel.lab.check.RunRecord;
 import io.kestrel.lab.check.TradeRow;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Urgency;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
@@ -39,11 +43,13 @@ final class Recorder implements AutoCloseable {
     private static final Duration COMMIT_EVERY = Duration.ofMillis(500);
     private static final Duration RETIRE = Duration.ofSeconds(5);
 
+    private final Cluster cluster;
     private final Bus bus;
     private final Consumer<String> warnings;
     private final Scoreboard clock;
     private final Map<String, Feed> feeds = new TreeMap<>();
     private final List<Thread> threads = new ArrayList<>();
+    private final List<EventLoop> loops = new ArrayList<>();
     private final List<String> registered = new CopyOnWriteArrayList<>();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final ExitHook hook = new ExitHook(this::retire);
@@ -51,6 +57,7 @@ final class Recorder implements AutoCloseable {
 
     Recorder(Cluster cluster, Scoreboard clock, RunRecord record, Consumer<String> warnings) {
         this.warnings = warnings;
+        this.cluster = cluster;
         this.bus = cluster.bus();
         this.clock = clock;
         for (int group = 1; group <= cluster.config().groups("matching"); group++) {
@@ -70,7 +77,11 @@ final class Recorder implements AutoCloseable {
             feed.registration = held.registrationOf(CONSUMER);
             feed.startId = start.id();
             feed.lastId = start.id();
-            startThread("record-" + feed.stream, () -> feed.read(start));
+            if (cluster.config().kafka().isEmpty()) {
+                feed.subscribe(start);
+            } else {
+                startThread("record-" + feed.stream, () -> feed.read(start));
+            }
         }
         startThread("record-cursors", this::commitCursors);
     }
@@ -98,6 +109,7 @@ final class Recorder implements AutoCloseable {
     @Override
     public void close() {
         running = false;
+        loops.forEach(EventLoop::close);
         for (Thread thread : threads) {
             LockSupport.unpark(thread);
             Threads.join(thread);
@@ -110,9 +122,17 @@ final class Recorder implements AutoCloseable {
             try {
                 task.run();
             } catch (RuntimeException e) {
-                failure.compareAndSet(null, e);
+                fail(e);
             }
         }));
+    }
+
+    private void fail(Throwable cause) {
+        failure.compareAndSet(
+                null,
+                cause instanceof RuntimeException known
+                        ? known
+                        : new KestrelException("the recorder has failed: " + cause, cause));
     }
 
     private void commitCursors() {
@@ -159,18 +179,51 @@ final class Recorder implements AutoCloseable {
             ofResults = Streams.kind(stream).equals("results");
         }
 
+        /**
+         * The thread that reads the socket takes the time, and asks not to be queued behind others. A second thread's wake-up
+         * would count as the cluster's wait.
+         */
+        void subscribe(Position start) {
+            List<Member> members = cluster.config().members(cluster.config().busOf(stream));
+            EventLoop loop =
+                    EventLoop.client("record-" + stream, cluster.secrets().clientTls(), Recorder.this::fail);
+            loops.add(loop);
+            Urgency.enable();
+            loop.execute(() -> {
+                Urgency.LOG.assume();
+                Subscription subscription = new Subscription(loop, members, cluster.adminKey(), stream);
+                subscription.read(Chain.after(start), new Subscription.Sink() {
+                    @Override
+                    public void onBlock(Block next) {
+                        add(next);
+                        subscription.credit(next.messages().capacity());
+                    }
+
+                    @Override
+                    public void onFailure(KestrelException cause) {
+                        fail(cause);
+                    }
+                });
+                loop.add(nowNs -> {
+                    subscription.poll(nowNs);
+                    return false;
+                });
+            });
+        }
+
         void read(Position start) {
             try (StreamReader reader = bus.read(stream, Chain.after(start))) {
                 while (running) {
                     Block next = reader.poll(POLL);
                     if (next != null) {
-                        add(next, TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - clock.startNs()));
+                        add(next);
                     }
                 }
             }
         }
 
-        private void add(Block next, long seenUs) {
+        private void add(Block next) {
+            long seenUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - clock.startNs());
             block.wrap(next.messages());
             for (long previousId = next.after().id(); block.nextMessage(message); previousId++) {
                 if (ofResults) {
