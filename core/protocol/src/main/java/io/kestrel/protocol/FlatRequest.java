@@ -24,6 +24,11 @@ public class FlatRequest extends RequestContent {
         return head >>> 3 & 3;
     }
 
+    /** Whether its deadline is before the time of a log entry. */
+    public final boolean isLateAt(long timeMs) {
+        return deadlineMs != 0 && deadlineMs < timeMs;
+    }
+
     // These give one or zero, to be used without a jump.
 
     public final int buys() {

@@ -34,7 +34,11 @@ public enum Outcome {
     GATEWAY_LOST,
 
     /** A refusal: an amend may be good till cancelled or post-only, and nothing else. */
-    INVALID_TIF;
+    INVALID_TIF,
+    /** A refusal: an order, or an amend that counts as one, has come after its deadline. */
+    EXPIRED,
+    /** A refusal: a cancel or reduce has come after its deadline, and has no open order to act on. */
+    NOT_OPEN;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

@@ -264,6 +264,10 @@ final class Matcher {
         if (item.price <= 0 || item.quantity <= 0) {
             return miss(item);
         }
+        if (item.isLateAt(resultTimeMs)) {
+            emit(cancelled, item, item.number, item.quantity);
+            return true;
+        }
         if (anyRestricted && states.bars(item.instrument)) {
             barred.add(item.instrument);
             emit(cancelled, item, item.number, item.quantity);

@@ -72,6 +72,13 @@ public final class ReferenceMatcher {
     private List<Result> results = List.of();
     private long sequence;
     private boolean marked;
+    private boolean late;
+    private long timeMs;
+
+    /** The time of the log entry that the next requests come from, by which their deadlines are judged. */
+    public void setTime(long entryTimeMs) {
+        timeMs = entryTimeMs;
+    }
 
     /** Applies a request and returns its results. Sequences must rise from call to call. */
     public List<Result> apply(long sequence, Request request) {
@@ -82,6 +89,7 @@ public final class ReferenceMatcher {
     public List<Result> apply(long sequence, Request request, boolean isMarked) {
         this.sequence = sequence;
         marked = isMarked;
+        late = request.deadlineMs != 0 && request.deadlineMs < timeMs;
         results = new ArrayList<>();
         Order target = open.get(new OrderId(request.instrument, request.account, request.target));
         if (request.action == Action.NEW) {
@@ -208,7 +216,7 @@ public final class ReferenceMatcher {
     }
 
     private void enter(Order taker, TimeInForce tif) {
-        if (state(0) != TradingState.OPEN || state(taker.id.instrument) != TradingState.OPEN) {
+        if (late || state(0) != TradingState.OPEN || state(taker.id.instrument) != TradingState.OPEN) {
             emit(Result.Kind.CANCELLED, taker.id, taker.open);
             return;
         }

@@ -38,6 +38,21 @@ class MatchingPropertiesTest {
                 .hasSize(1);
     }
 
+    @Property(tries = 40, seed = "4", shrinking = ShrinkingMode.OFF)
+    void lateRequestsGiveTheReferenceResults(@ForAll long seed) {
+        Venue venue = new Venue();
+        RandomFlow flow = new RandomFlow(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        venue.timeMs = 1L << 40;
+        for (int block = 1; block <= 60; block++) {
+            var requests = flow.nextBlock();
+            requests.forEach(
+                    request -> request.deadlineMs = random.nextBoolean() ? 0 : venue.timeMs + random.nextInt(-1, 3));
+            venue.tradeDirected(requests, request -> random.nextBoolean(), request -> Optional.empty());
+        }
+        venue.loseGroup();
+    }
+
     private static long digestAfterHaltsAndPulls(long seed, int tuning) {
         Venue venue = new Venue();
         for (int skipped = 0; skipped < tuning; skipped++) {

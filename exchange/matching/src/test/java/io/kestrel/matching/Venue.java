@@ -89,6 +89,7 @@ final class Venue {
         List<Result> expected = new ArrayList<>();
         Writer out = new Writer();
         long before = sequence;
+        reference.setTime(timeMs);
         for (Request request : requests) {
             request.totalBefore = reference.totalQuantity(request.instrument, request.account, request.target);
             boolean marked = marks.test(request);

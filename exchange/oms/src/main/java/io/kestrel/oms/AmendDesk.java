@@ -68,6 +68,9 @@ final class AmendDesk {
         if (RequestDesk.isCancelOnly(state.venue, request.instrument, group)) {
             return Outcome.CANCEL_ONLY;
         }
+        if (request.isLateAt(timeMs)) {
+            return Outcome.EXPIRED;
+        }
         if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }

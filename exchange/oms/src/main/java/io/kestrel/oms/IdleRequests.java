@@ -24,6 +24,12 @@ final class IdleRequests {
         this.account = account;
     }
 
+    /** Whether it is a cancel or reduce that matching could only miss. In an overload, most are for orders that have expired. */
+    boolean wouldMiss(Incoming request) {
+        return (request.action() == Incoming.CANCEL || request.action() == Incoming.REDUCE)
+                && orders.targetOf(request) == Pool.NONE;
+    }
+
     Outcome admitCancel(Incoming request, int group, long timeMs) {
         boolean usual = account.openOrders() != 0
                 && !account.isStopped()

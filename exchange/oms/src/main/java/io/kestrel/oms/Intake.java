@@ -16,6 +16,7 @@ final class Intake {
     private final Sessions sessions;
     private final PaddedCopy batch = new PaddedCopy();
     private final Submission submission = new Submission();
+    private final RequestLookahead lookahead;
     private final Runs<RequestRun> runs;
     private int position;
     private long batchTimeMs;
@@ -26,7 +27,8 @@ final class Intake {
         holdings = state.holdings;
         this.desk = desk;
         this.sessions = sessions;
-        runs = new Runs<>(state, () -> new RequestRun(venue), new RequestLookahead(state)::run);
+        lookahead = new RequestLookahead(state);
+        runs = new Runs<>(state, () -> new RequestRun(venue), lookahead::run);
     }
 
     void foresee(DirectBuffer items) {
@@ -37,6 +39,7 @@ final class Intake {
         batch.copy(items);
         position = 0;
         batchTimeMs = timeMs;
+        lookahead.recentTimeMs = timeMs;
         resume();
     }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
@@ -51,6 +52,8 @@ final class MatchingLink {
     /** By matching group: the version of the rules that its latest receipt named, 4 for any before the fifth, or zero for no receipt. */
     private final LongArray rules;
 
+    private final MatchingClocks clocks;
+
     private long cancelWork;
 
     MatchingLink(int omsGroup, OmsState state, Outboxes outboxes) {
@@ -60,6 +63,7 @@ final class MatchingLink {
         states = new TradingStates(state, this);
         protection = new Protection(state, this);
         rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
+        clocks = new MatchingClocks(state);
     }
 
     /** Whether both this group and that one are known to have started the fifth rules, so that it can read a prefix. */
@@ -67,9 +71,13 @@ final class MatchingLink {
         return rules.get(group) >= 5;
     }
 
-    void onReceipt(int group, int version) {
-        if (state.venue.hasRules5() && rules.get(group) != Math.max(4, version)) {
-            rules.set(group, Math.max(4, version));
+    /** Call it before the receipt's requests are answered. */
+    void onReceipt(int group, Receipt receipt, long timeMs) {
+        if (state.venue.hasRules5() && rules.get(group) != Math.max(4, receipt.rules())) {
+            rules.set(group, Math.max(4, receipt.rules()));
+        }
+        if (hasRules5(group) && receipt.timeMs() != 0) {
+            clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs);
         }
     }
 
@@ -120,8 +128,9 @@ final class MatchingLink {
     /** Sends a trader's request on, in the bytes that it came in unless it is an amend, behind a prefix made from its fields. Returns its place among all sent to the group. */
     long forward(int group, Incoming request, byte[] batch, long accountAddress) {
         Outbox outbox = requireNonNull(orders[group]);
-        if (request.deadlineMs != 0 && !hasRules5(group)) {
-            request.deadlineMs = 0;
+        if (request.deadlineMs != 0) {
+            boolean mayExpire = request.hasPrice() != 0 && hasRules5(group);
+            request.deadlineMs = mayExpire ? clocks.translate(group, request.deadlineMs) : 0;
         }
         long rates = state.fees.ratesOf(accountAddress) & -request.entersOrder();
         request.makerRate = FeeSchedules.maker(rates);

@@ -166,7 +166,7 @@ public final class OmsMachine implements Machine {
     public boolean onBlock(String stream, Block block, long timeMs) {
         // The receipts for one share of a dead gateway's cancels start the next.
         leases.onTime(timeMs);
-        receipts.onBlock(matchingGroup(stream, RECEIPTS), block);
+        receipts.onBlock(matchingGroup(stream, RECEIPTS), block, timeMs);
         return true;
     }
 

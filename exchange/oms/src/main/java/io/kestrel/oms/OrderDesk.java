@@ -26,6 +26,9 @@ final class OrderDesk {
     }
 
     Outcome enter(Incoming request, int group, long timeMs) {
+        if (request.isLateAt(timeMs)) {
+            return Outcome.EXPIRED;
+        }
         if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }

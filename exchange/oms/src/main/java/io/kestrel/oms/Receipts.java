@@ -31,6 +31,8 @@ final class Receipts {
     private final Reader message = new Reader();
     private Reader messages = new Reader();
 
+    private long entryTimeMs;
+
     // Of the receipt that is being applied.
     private int matchingGroup;
     private long nextSequence;
@@ -62,7 +64,8 @@ final class Receipts {
         return waiting;
     }
 
-    void onBlock(int group, Block receipts) {
+    void onBlock(int group, Block receipts, long loggedMs) {
+        entryTimeMs = loggedMs;
         matchingGroup = group;
         block.copy(receipts.messages());
         messages = block.reader(0, block.length());
@@ -91,7 +94,7 @@ final class Receipts {
             nextSequence = receipt.firstSequence();
             unanswered = receipt.count();
             timeMs = receipt.timeMs();
-            matching.onReceipt(matchingGroup, receipt.rules());
+            matching.onReceipt(matchingGroup, receipt, entryTimeMs);
             if (receipt.rules() == 0) {
                 matching.states.onPassedOver(matchingGroup, receipt.count());
             } else if (receipt.count() == 0 && state.venue.hasRules5()) {

@@ -33,6 +33,9 @@ final class RequestLookahead {
 
     private final long[] targets = new long[Run.MESSAGES];
 
+    /** Of the latest batch that has been applied. */
+    long recentTimeMs;
+
     RequestLookahead(OmsState state) {
         accounts = state.accounts;
         holdings = state.holdings;
@@ -79,13 +82,16 @@ final class RequestLookahead {
             Incoming request = requests[at];
             lines.add(accounts.lineOfSlot(request.account));
             entering.owners[entered] = indexed.owners[others] = changing.owners[changes] = at;
-            entered += request.entersOrder();
-            changes += request.hasQuantity() - request.entersOrder();
+            // A late order will need no funds, and a late cancel looks for its target.
+            int late = request.isLateAt(recentTimeMs) ? 1 : 0;
+            int enters = request.entersOrder() & ~late;
+            entered += enters;
+            changes += (request.hasQuantity() | (request.hasTarget() & late)) & ~request.entersOrder();
             request.frozenAsset = venue.assetPaid(request.instrument, request.isBuy());
-            others += request.entersOrder() & Worklist.isNonZero(request.frozenAsset);
+            others += enters & Worklist.isNonZero(request.frozenAsset);
             receiving.owners[receivers] = at;
             request.receivedAsset = venue.assetReceived(request.instrument, request.isBuy());
-            receivers += request.entersOrder() & Worklist.isNonZero(request.receivedAsset);
+            receivers += enters & Worklist.isNonZero(request.receivedAsset);
         }
         entering.size = entered;
         changing.size = changes;
