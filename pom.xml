@@ -21,6 +21,7 @@
     <module>edge/client</module>
     <module>edge/gateway</module>
     <module>edge/websocket</module>
+    <module>edge/feed</module>
     <module>edge/fix</module>
     <module>edge/ledger</module>
     <module>edge/kafka</module>

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalLong;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
@@ -33,6 +34,7 @@ public final class BookFeed {
 
     private static final long RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(BookCall.Watch.LEASE_MS / 3);
     private static final long LEADERLESS_NS = 10_000_000_000L;
+    private static final long MOST_LAG_NS = 10_000_000_000L;
     private static final long REVIEW_NS = 100_000_000;
 
     /** So that a listener which passes changes on can send one lot before it has the next. */
@@ -49,6 +51,15 @@ public final class BookFeed {
         /** The book is no longer kept. Follow it again for a new snapshot. */
         void onGap(String cause);
     }
+
+    /** Hears every change in the group's stream, whoever has watched its book. */
+    public interface Tap {
+        /** The change is valid only during the call. */
+        void onChange(long streamId, BookChange change);
+    }
+
+    /** The leader had the stream through this ID by this time. */
+    private record End(long id, long seenNs) {}
 
     private static final class Followed {
         final Book book;
@@ -71,6 +82,9 @@ public final class BookFeed {
     private final Reader message = new Reader();
     private final BookChange change = new BookChange();
 
+    private final Deque<End> unreached = new ArrayDeque<>();
+
+    private @Nullable Tap tap;
     private @Nullable Followed loading;
     private long pageCall;
     /** An answer that is ahead of the stream. */
@@ -87,11 +101,51 @@ public final class BookFeed {
 
     /** {@code members} are those of {@code matching-<group>}. */
     public BookFeed(Platform platform, int group, List<Member> members, Key key) {
+        this(
+                platform,
+                group,
+                new Caller(platform, members, key),
+                new Subscription(platform, members, key, Streams.book(group)));
+    }
+
+    private BookFeed(Platform platform, int group, Caller caller, Subscription subscription) {
         this.platform = platform;
         this.group = group;
-        caller = new Caller(platform, members, key);
-        subscription = new Subscription(platform, members, key, Streams.book(group));
+        this.caller = caller;
+        this.subscription = subscription;
         reviewedNs = platform.nanoTime();
+    }
+
+    /** Asks the leader only for watches and each book's first levels. It needs a node's key. */
+    public static BookFeed fromFollower(Platform platform, int group, List<Member> members, Key key) {
+        return new BookFeed(
+                platform,
+                group,
+                new Caller(platform, members, key),
+                Subscription.fromFollower(platform, members, key, Streams.book(group)));
+    }
+
+    /** The tap is taken off when no book is followed any more, since the reading then ends. */
+    public void tap(Tap listener) {
+        tap = listener;
+    }
+
+    /** The place in the stream that the whole books show. */
+    public long lastId() {
+        return lastId;
+    }
+
+    /** A forced admission starts a new era, in which IDs may be given to other changes. Empty while no leader is heard. */
+    public OptionalLong era() {
+        return subscription.hasLeader() ? OptionalLong.of(subscription.era()) : OptionalLong.empty();
+    }
+
+    /** For how long the leader is known to have had a change that is not applied here. Only {@link #fromFollower} tells. */
+    public long lagNs(long nowNs) {
+        while (!unreached.isEmpty() && unreached.element().id <= lastId) {
+            unreached.remove();
+        }
+        return unreached.isEmpty() ? 0 : nowNs - unreached.element().seenNs;
     }
 
     public void follow(int instrument, Listener listener) {
@@ -124,6 +178,8 @@ public final class BookFeed {
         }
         if (books.isEmpty()) {
             reading = false;
+            tap = null;
+            unreached.clear();
             blocks.clear();
             messages = new Reader();
             subscription.release();
@@ -151,6 +207,9 @@ public final class BookFeed {
             changesLeft--;
             lastId++;
             Followed followed = books.get(change.read(message).instrument);
+            if (tap != null) {
+                tap.onChange(lastId, change);
+            }
             if (followed != null && change.kind == BookChange.Kind.LAPSED) {
                 end(followed, "the watch was not renewed in time");
             } else if (followed != null) {
@@ -172,10 +231,15 @@ public final class BookFeed {
     }
 
     private void review(long nowNs) {
+        if (reading && subscription.leadersEndId() > lastId) {
+            unreached.add(new End(subscription.leadersEndId(), nowNs));
+        }
         if (nowNs - ledNs > LEADERLESS_NS) {
             // The cause reaches traders, who have no business with the nodes' addresses.
             platform.log("ending market data: " + subscription.describe());
             endAll("no leader of matching-" + group + " is in sight");
+        } else if (lagNs(nowNs) > MOST_LAG_NS) {
+            endAll("this process is 10 s behind matching-" + group);
         } else if (books.values().stream().mapToLong(one -> one.book.size()).sum() > MAX_LEVELS) {
             end(
                     Collections.max(books.values(), Comparator.comparingInt(one -> one.book.size())),

@@ -53,6 +53,7 @@ public final class Subscription {
     private final Platform platform;
     private final String stream;
     private final GroupLink group;
+    private final @Nullable NearFollower follower;
     private @Nullable Sink sink;
     private Chain chain = Chain.after(0);
     private int omsGroup;
@@ -67,9 +68,19 @@ public final class Subscription {
     private String lastAbsence = "";
 
     public Subscription(Platform platform, List<Member> members, Key key, String stream) {
+        this(platform, members, key, stream, false);
+    }
+
+    private Subscription(Platform platform, List<Member> members, Key key, String stream, boolean sparesLeader) {
         this.platform = platform;
         this.stream = stream;
-        this.group = new GroupLink(platform, members, key, new Deliveries());
+        this.follower = sparesLeader ? new NearFollower(platform, members, key, stream, new Deliveries()) : null;
+        this.group = follower != null ? follower.group() : new GroupLink(platform, members, key, new Deliveries());
+    }
+
+    /** Reads from the leader only while no follower is fit. It needs a node's key. */
+    public static Subscription fromFollower(Platform platform, List<Member> members, Key key, String stream) {
+        return new Subscription(platform, members, key, stream, true);
     }
 
     /** Abandons any earlier reading, with the credit that it was owed, and starts where the chain stands. */
@@ -100,14 +111,14 @@ public final class Subscription {
         long dealtWithBytes = receivedBytes - uncreditedBytes;
         if (subscribed && dealtWithBytes - confirmedBytes >= CREDIT_STEP_BYTES) {
             confirmedBytes = dealtWithBytes;
-            group.send(new NodeMessage.Credit(number, confirmedBytes));
+            send(new NodeMessage.Credit(number, confirmedBytes));
         }
     }
 
     /** Abandons the reading and keeps the links. Callbacks stop. */
     public void release() {
         if (subscribed) {
-            group.send(new NodeMessage.Unsubscribe(number));
+            send(new NodeMessage.Unsubscribe(number));
         }
         subscribed = false;
         sink = null;
@@ -116,6 +127,9 @@ public final class Subscription {
     public void poll(long nowNs) {
         group.poll(nowNs);
         noticeEra();
+        if (follower != null && sink != null) {
+            follower.watch(nowNs);
+        }
         if (sink != null && !group.refusal().isEmpty()) {
             fail(sink, new KestrelException("reading " + stream + " was refused: " + group.refusal()));
         }
@@ -131,6 +145,16 @@ public final class Subscription {
     /** See {@link GroupLink#isInSight}. */
     public boolean isInSight() {
         return group.isInSight();
+    }
+
+    /** Where the stream lately ended at the leader. Only a reader {@link #fromFollower} learns it, and it is otherwise zero. */
+    long leadersEndId() {
+        return follower == null ? 0 : follower.leadersEndId();
+    }
+
+    /** That of the last leader that was heard. */
+    long era() {
+        return Eras.of(group.term());
     }
 
     /** Why nothing may be arriving, for an error message. */
@@ -158,17 +182,34 @@ public final class Subscription {
         reader.onFailure(cause);
     }
 
+    private void send(NodeMessage message) {
+        if (follower != null) {
+            follower.send(message);
+        } else {
+            group.send(message);
+        }
+    }
+
     private void subscribe() {
-        if (sink != null && !subscribed && group.hasLeader() && uncreditedBytes <= NodeMessage.Subscribe.WINDOW_BYTES) {
+        boolean hasSource = follower != null ? follower.isChosen() : group.hasLeader();
+        if (sink != null && !subscribed && hasSource && uncreditedBytes <= NodeMessage.Subscribe.WINDOW_BYTES) {
             subscribed = true;
             receivedBytes = 0;
             confirmedBytes = 0;
             var request = new NodeMessage.SubscribeFor(++number, stream, chain.lastId(), omsGroup);
-            group.send(omsGroup == 0 ? request.whole() : request);
+            send(omsGroup == 0 ? request.whole() : request);
         }
     }
 
-    private final class Deliveries implements GroupLink.Listener {
+    private final class Deliveries implements GroupLink.Listener, NearFollower.Listener {
+        @Override
+        public void onLeaving() {
+            if (subscribed) {
+                send(new NodeMessage.Unsubscribe(number));
+            }
+            subscribed = false;
+        }
+
         @Override
         public boolean needsLeader() {
             return sink != null;
@@ -222,6 +263,9 @@ public final class Subscription {
 
         private void onBlock(Block block, Sink reader) {
             Chain.requireIntact(stream, block);
+            if (follower != null) {
+                follower.onRead(block.last().id());
+            }
             if (follows(chain.advance(stream, block), block.messages().capacity(), reader) && block.count() > 0) {
                 reader.onBlock(block);
             }
@@ -239,7 +283,7 @@ public final class Subscription {
             if (relayed.generation() == generation) {
                 onExcerpt(relayed.excerpt(), reader);
             } else {
-                group.send(new NodeMessage.Unsubscribe(number));
+                send(new NodeMessage.Unsubscribe(number));
                 subscribed = false;
                 retryNs = platform.nanoTime() + RETRY_NS;
             }

@@ -15,9 +15,9 @@ import java.util.List;
  * unread, and a Close ahead of the messages that came before it.
  */
 final class ControlFrames extends WebSocketServerProtocolHandler {
-    private final WebSocketConnection connection;
+    private final WebSocketServer.Controls connection;
 
-    ControlFrames(WebSocketServerProtocolConfig config, WebSocketConnection connection) {
+    ControlFrames(WebSocketServerProtocolConfig config, WebSocketServer.Controls connection) {
         super(config);
         this.connection = connection;
     }
@@ -29,10 +29,10 @@ final class ControlFrames extends WebSocketServerProtocolHandler {
         } else if (frame instanceof PingWebSocketFrame) {
             connection.onPing(ByteBufUtil.getBytes(frame.content()));
         } else if (frame instanceof PongWebSocketFrame) {
-            connection.onIdleInput();
+            connection.onIdleFrame();
         } else {
             if (!frame.content().isReadable() && !frame.isFinalFragment()) {
-                connection.onIdleInput();
+                connection.onIdleFrame();
             }
             out.add(frame.retain());
         }

@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /** A trader's message: one flat JSON object. Each field is taken once, so that a misspelt one is left over and noticed. */
-final class Fields {
+public final class Fields {
     private static final JsonFactory JSON = new JsonFactory();
 
     private final Map<String, Object> values = new HashMap<>();
     /** Kept until the message's turn, so that those before it still take effect. */
     private String fault = "";
 
-    static Fields parse(String text) {
+    public static Fields parse(String text) {
         Fields fields = new Fields();
         try (JsonParser parser = JSON.createParser(text)) {
             fields.read(parser);
@@ -32,26 +32,26 @@ final class Fields {
         return fields;
     }
 
-    String type() {
+    public String type() {
         if (!fault.isEmpty()) {
             throw new MalformedException(fault);
         }
         return text("type");
     }
 
-    String peekSymbol() {
+    public String peekSymbol() {
         return values.get("symbol") instanceof String symbol ? symbol : "";
     }
 
-    boolean has(String name) {
+    public boolean has(String name) {
         return values.containsKey(name);
     }
 
-    String text(String name) {
+    public String text(String name) {
         return take(name, String.class, "a string");
     }
 
-    long number(String name, long least, long most) {
+    public long number(String name, long least, long most) {
         long value = take(name, Long.class, "a whole number");
         if (value < least || value > most) {
             throw new MalformedException("\"" + name + "\" must be from " + least + " to " + most + ", not " + value);
@@ -59,16 +59,16 @@ final class Fields {
         return value;
     }
 
-    long number(String name, long least, long most, long otherwise) {
+    public long number(String name, long least, long most, long otherwise) {
         return has(name) ? number(name, least, most) : otherwise;
     }
 
-    boolean flag(String name, boolean otherwise) {
+    public boolean flag(String name, boolean otherwise) {
         return has(name) ? take(name, Boolean.class, "true or false") : otherwise;
     }
 
     /** The index of the field's value among the choices. */
-    int choice(String name, List<String> choices) {
+    public int choice(String name, List<String> choices) {
         int index = choices.indexOf(text(name));
         if (index < 0) {
             throw new MalformedException("\"" + name + "\" must be one of " + String.join(", ", choices));
@@ -76,7 +76,7 @@ final class Fields {
         return index;
     }
 
-    void requireNoMore() {
+    public void requireNoMore() {
         if (!values.isEmpty()) {
             throw new MalformedException("this type of message has no field " + new TreeSet<>(values.keySet()));
         }

@@ -2,6 +2,7 @@ package io.kestrel.websocket;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.text.MemoryPool;
@@ -28,14 +29,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */
-final class WebSocketConnection extends TextConnection<Fields> {
-    /** Generous, since FIX sessions count on the same pool's floors. */
-    private static final long SUBSCRIPTION_BYTES = 512;
-
-    private final MemoryPool.Share memory;
+final class WebSocketConnection extends TextConnection<Fields> implements WebSocketServer.Controls, MarketData.Outlet {
+    private final Channel channel;
     private final Report report = new Report();
     private final MarketData market;
-    private final Set<Integer> subscribed = new HashSet<>();
+    private MarketData.@Nullable Subscriptions subscriptions;
     private @Nullable JsonReplies replies;
     /** The latest Ping that found no room for its Pong. RFC 6455 lets one Pong stand for those before it. */
     private byte @Nullable [] unansweredPing;
@@ -48,7 +46,7 @@ final class WebSocketConnection extends TextConnection<Fields> {
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel);
         this.market = market;
-        this.memory = server.memory().sessionState().new Share();
+        this.channel = channel;
     }
 
     @Override
@@ -56,7 +54,13 @@ final class WebSocketConnection extends TextConnection<Fields> {
         upgraded |= event instanceof WebSocketServerProtocolHandler.HandshakeComplete;
     }
 
-    void onPing(byte[] payload) {
+    @Override
+    public void onIdleFrame() {
+        onIdleInput();
+    }
+
+    @Override
+    public void onPing(byte[] payload) {
         onIdleInput();
         unansweredPing = payload;
         if (unreadBytes() < MemoryPool.FLOOR_BYTES) {
@@ -64,8 +68,8 @@ final class WebSocketConnection extends TextConnection<Fields> {
         }
     }
 
-    /** The status is negative if the frame has none. */
-    void onCloseFrame(int status) {
+    @Override
+    public void onCloseFrame(int status) {
         closeStatus = Math.max(status, WebSocketCloseStatus.NORMAL_CLOSURE.code());
         endInput();
     }
@@ -141,9 +145,7 @@ final class WebSocketConnection extends TextConnection<Fields> {
             message.requireNoMore();
             session().submit(request);
         } else if (type.equals("subscribe") || type.equals("unsubscribe")) {
-            String symbol = message.text("symbol");
-            message.requireNoMore();
-            setSubscribed(symbol, type.equals("subscribe"));
+            onSubscription(type, message);
         } else if (type.equals("heartbeat")) {
             message.requireNoMore();
             session().onWaste();
@@ -174,9 +176,9 @@ final class WebSocketConnection extends TextConnection<Fields> {
 
     @Override
     protected void onClose(TraderMessage.Closed closed) {
-        subscribed.forEach(instrument -> market.unsubscribe(instrument, this));
-        subscribed.clear();
-        memory.hold(0);
+        if (subscriptions != null) {
+            subscriptions.close();
+        }
         if (closeStatus != 0 && hasFinished()) {
             write(new CloseWebSocketFrame(closeStatus, ""));
         } else if (upgraded) {
@@ -192,34 +194,13 @@ final class WebSocketConnection extends TextConnection<Fields> {
         }
     }
 
-    private void setSubscribed(String symbol, boolean wanted) {
-        if (session().closeIfSwamped()) {
-            return;
+    private void onSubscription(String type, Fields message) {
+        if (!session().closeIfSwamped()) {
+            subscriptions = subscriptions != null ? subscriptions : market.join(this);
+            if (!subscriptions.take(type, message, session().listings()::of)) {
+                session().onWaste();
+            }
         }
-        Listed listed = session().listings().of(symbol);
-        boolean again = subscribed.contains(listed.id());
-        if (listed.id() == 0) {
-            refuse(symbol, "no instrument has this symbol");
-        } else if (!wanted) {
-            subscribed.remove(listed.id());
-            market.unsubscribe(listed.id(), this);
-            send(new JsonMessage("unsubscribed").put("symbol", symbol));
-        } else if (again
-                || subscribed.size() * SUBSCRIPTION_BYTES
-                        < MemoryPool.allowance(memory.pool().freeBytes())) {
-            subscribed.add(listed.id());
-            market.subscribe(listed, this);
-        } else {
-            refuse(symbol, "this gateway has no room for more subscriptions of yours");
-        }
-        memory.hold(subscribed.size() * SUBSCRIPTION_BYTES);
-        if (again || !subscribed.contains(listed.id())) {
-            session().onWaste();
-        }
-    }
-
-    private void refuse(String symbol, String detail) {
-        send(new JsonMessage("failed").put("symbol", symbol).put("detail", detail));
     }
 
     private void beat() {
@@ -231,11 +212,14 @@ final class WebSocketConnection extends TextConnection<Fields> {
         }
     }
 
-    void send(JsonMessage message) {
-        send(message.toString());
+    @Override
+    public void send(JsonMessage message) {
+        write(new TextWebSocketFrame(message.toString()));
     }
 
-    void send(String text) {
-        write(new TextWebSocketFrame(text));
+    @Override
+    public void sendFrames(ByteBuf frames) {
+        write(frames);
+        channel.flush();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.websocket;
 
+import io.netty.channel.ChannelPipeline;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.MalformedException;
@@ -23,20 +24,34 @@ public final class WebSocketServer {
             .maxFramePayloadLength(MAX_MESSAGE_BYTES)
             .build();
 
+    /** Hears the frames that make no message. */
+    public interface Controls {
+        void onPing(byte[] payload);
+
+        /** The status is negative if the frame has none. */
+        void onCloseFrame(int status);
+
+        void onIdleFrame();
+    }
+
     private WebSocketServer() {}
 
     /** Call it on the server's loop. */
     public static void listen(TextServer server, MarketData market, Address address, Tls tls) {
         server.listen(address, tls, pipeline -> {
             WebSocketConnection connection = new WebSocketConnection(server, market, pipeline.channel());
-            pipeline.addLast(
-                    new HttpServerCodec(),
-                    new HttpObjectAggregator(MAX_MESSAGE_BYTES),
-                    new ControlFrames(PROTOCOL, connection),
-                    new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
-                    new TextDecoder(),
-                    connection);
+            addCodecs(pipeline, connection).addLast(connection);
         });
+    }
+
+    /** The next handler gets each message as a string. */
+    public static ChannelPipeline addCodecs(ChannelPipeline pipeline, Controls controls) {
+        return pipeline.addLast(
+                new HttpServerCodec(),
+                new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                new ControlFrames(PROTOCOL, controls),
+                new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                new TextDecoder());
     }
 
     /** Turns frames into their text. */

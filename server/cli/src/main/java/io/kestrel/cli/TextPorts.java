@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.feed.Distributor;
+import io.kestrel.feed.Market;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.fix.FixServer;
 import io.kestrel.gateway.session.Sessions;
@@ -41,13 +43,22 @@ final class TextPorts {
                 FixServer.listen(servers, new Address(host, ports.fix()), tls);
             }
             if (ports.webSocket() != 0) {
-                MarketData market = new MarketData(first, start.config(), start.key());
-                first.add(market::poll);
-                start.watch().onGrowth(first, market::onGrowth);
+                MarketData market = marketOn(first, start, memory);
                 WebSocketServer.listen(servers.get(0), market, new Address(host, ports.webSocket()), tls);
             }
             return servers;
         });
+    }
+
+    /** Books are read and encoded on a loop of their own, and the traders' loop only writes to subscribers, in short slices. */
+    private static MarketData marketOn(EventLoop loop, NodeStart start, TextMemory memory) {
+        EventLoop reader = start.loop().sibling(start.node().name() + ".books");
+        Market market = reader.call(() -> new Market(reader, start.config(), start.key()));
+        start.watch().onGrowth(reader, market::onGrowth);
+        start.probes().add(loop, market::measure);
+        Distributor distributor = market.distributeOn(loop, memory.sessionState(), Distributor.BESIDE_ORDERS_NS);
+        start.probes().add(loop, distributor::measure);
+        return distributor;
     }
 
     private static TextServer serverOn(EventLoop loop, NodeStart start, TextMemory memory) throws IOException {

@@ -41,7 +41,7 @@ final class MarketDataTest extends SharedVenue {
                             .replace('"', '\'')
                             .replaceAll("'id':\\d+,|,'time_ms':\\d+,'trade_id':'1-1-\\d+'", ""))
                     .isEqualTo(
-                            "{'type':'book_update','symbol':'DEC/USD','update':1,'levels':[{'side':'sell','price':'9.95','quantity':'0.4'}],'trades':[{'side':'buy','price':'9.95','quantity':'0.3'}]}");
+                            "{'type':'book_update','symbol':'DEC/USD','update':1,'levels':[{'side':'sell','price':'9.95','quantity':'0.4'}],'trades':[{'side':'buy','price':'9.95','quantity':'0.3'}],'checksum':1280019541}");
             assertThat(venue.processes.ok("book DEC/USD")).containsExactly("side,price,quantity", "sell,9.95,0.4");
             long id = update.at("/trades/0/id").asLong();
             assertThat(venue.processes.ok("tail --stream book-1 --count 1 --from " + id))

@@ -133,12 +133,12 @@ enum PlantedBug {
             "return true;",
             () -> new SlowLinksTest().receiptsThatComeAfterTheirResults()),
     GATEWAY_RETURNS_TO_A_DISTANT_FOLLOWER(
-            "gateway/session/ReportSource",
+            "client/NearFollower",
             "&& view.roundTripNs <= nearNs",
             "",
             () -> new SlowLinksTest().aGatewayDoesNotReturnToDistantFollowers()),
     GATEWAY_TAKES_DISTANCE_FOR_A_STALL(
-            "gateway/session/ReportSource",
+            "client/NearFollower",
             "+ Math.min(chosen.roundTripNs, nearNs)",
             "",
             () -> new SlowLinksTest().aGatewayThatHearsTheLeaderFirstStopsMoving(170)),

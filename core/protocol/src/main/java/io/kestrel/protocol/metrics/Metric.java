@@ -52,7 +52,12 @@ public enum Metric {
     REQUESTS(Type.COUNTER, "", "Requests taken from traders, resends included"),
     ANSWERS(Type.COUNTER, "outcome", "Answers to this gateway's traders"),
     REQUEST_SECONDS(Type.HISTOGRAM, "", "From reading a request until its answer is back, for one request in 16"),
-    SESSIONS_CLOSED(Type.COUNTER, "cause", "Traders' sessions that have ended");
+    SESSIONS_CLOSED(Type.COUNTER, "cause", "Traders' sessions that have ended"),
+
+    MARKET_SUBSCRIPTIONS(Type.GAUGE, "channel", "Subscriptions to market data"),
+    MARKET_SENT_BYTES(Type.COUNTER, "", "Market data written to subscribers"),
+    MARKET_GAPS(Type.COUNTER, "", "Subscriptions that have ended with a gap"),
+    MARKET_LAG_SECONDS(Type.GAUGE, "stage", "How far market data is behind, in reading the books or in sending");
 
     /** Prometheus's kinds. */
     public enum Type {

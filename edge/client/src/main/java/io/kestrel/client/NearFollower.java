@@ -1,0 +1,242 @@
+package io.kestrel.client;
+
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
+import io.kestrel.protocol.GroupLink;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The member of a group from which one loop reads a stream. That is committed output, the same on every member, so it
+ * reads from a follower and spares the leader. All members are asked now and then where their stream ends, which needs a node's
+ * key, and one that stays behind another is left, whether it is frozen, slow or cut off.
+ *
+ * <p>A move stops the stream for a round trip, so distance alone must not cause one after another. A member that is about
+ * as near as any may be behind by its round trip, and a follower that is further away is not chosen.
+ */
+public final class NearFollower implements GroupLink.Members {
+    private static final long STALE_NS = 40_000_000;
+    private static final long SHUNNED_NS = 2_000_000_000;
+
+    /** Members are asked often when messages have just stopped or seem late, and seldom while they flow or stay away. */
+    private static final long LEAST_PROBE_GAP_NS = 10_000_000;
+
+    private static final long MOST_PROBE_GAP_NS = 250_000_000;
+
+    /** A member that is silent need not be asked again. */
+    private static final int MOST_UNANSWERED = 2;
+
+    /** Whoever reads the stream. */
+    public interface Listener {
+        /** What is sent during this call still goes to the member that is being left. */
+        void onLeaving();
+
+        /** From any member, so check the subscription's number. Buffers in it are valid only during this call. */
+        void onMessage(NodeMessage message);
+    }
+
+    /** What is known of one member. */
+    private static final class View {
+        final Link link;
+
+        /** Random, so that loops spread over the followers. */
+        final int rank;
+
+        long endId;
+        int unanswered;
+        long shunnedUntilNs;
+
+        /** When the first and the second of the unanswered probes were sent. */
+        final long[] askedNs = new long[MOST_UNANSWERED];
+
+        /** Of the last probe that it answered, or zero. */
+        long roundTripNs;
+
+        View(Link link, int rank, long nowNs) {
+            this.link = link;
+            this.rank = rank;
+            this.shunnedUntilNs = nowNs;
+        }
+    }
+
+    private final Platform platform;
+    private final String stream;
+    private final GroupLink group;
+    private final Map<Link, View> views = new LinkedHashMap<>();
+    private final Listener listener;
+    private @Nullable View chosen;
+    private long movedNs;
+    private long probedNs;
+
+    /** The furthest that any member was known to be at the last probe, and at the one before. */
+    private long probedId;
+
+    private long floorId;
+
+    /** An ID that another member has had since {@link #owedNs}. */
+    private long owedId;
+
+    private long owedNs;
+
+    /** A member with a longer round trip is clearly further away than another. */
+    private long nearNs;
+
+    public NearFollower(Platform platform, List<Member> members, Key key, String stream, Listener listener) {
+        this.platform = platform;
+        this.stream = stream;
+        this.listener = listener;
+        this.group = GroupLink.toAll(platform, members, key, this);
+        this.movedNs = platform.nanoTime();
+        this.probedNs = movedNs;
+    }
+
+    /** The links to all members, which the reader polls. */
+    public GroupLink group() {
+        return group;
+    }
+
+    public boolean isChosen() {
+        return chosen != null;
+    }
+
+    /** Does nothing while no member is chosen. */
+    public void send(NodeMessage message) {
+        if (chosen != null) {
+            group.send(chosen.link, message);
+        }
+    }
+
+    /** The chosen member has delivered the stream through this ID. */
+    public void onRead(long lastId) {
+        if (chosen != null) {
+            chosen.endId = Math.max(chosen.endId, lastId);
+        }
+        movedNs = platform.nanoTime();
+    }
+
+    /** Avoids the chosen member for a while. */
+    public void leave() {
+        if (chosen != null) {
+            shun(chosen, platform.nanoTime());
+        }
+        moveTo(null);
+    }
+
+    /** Where the leader last said that the stream ends, or zero. */
+    public long leadersEndId() {
+        return views.values().stream()
+                .filter(view -> group.isLeader(view.link))
+                .mapToLong(view -> view.endId)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public void onOpen(Link member) {
+        views.put(member, new View(member, platform.random().nextInt(), platform.nanoTime()));
+    }
+
+    @Override
+    public void onMessage(Link member, NodeMessage message) {
+        View from = views.get(member);
+        if (from == null) {
+            return;
+        }
+        if (message instanceof NodeMessage.End end) {
+            onEnd(from, end.lastId());
+        } else {
+            listener.onMessage(message);
+        }
+    }
+
+    @Override
+    public void onClose(Link member) {
+        View gone = views.remove(member);
+        if (gone != null && gone.equals(chosen)) {
+            moveTo(best(platform.nanoTime()));
+        }
+    }
+
+    /** Chooses a member, and checks on it. Call it at each turn while something is being read. */
+    public void watch(long nowNs) {
+        boolean late = chosen != null && chosen.endId < owedId;
+        if (chosen != null && late && nowNs - owedNs > STALE_NS + Math.min(chosen.roundTripNs, nearNs)) {
+            shun(chosen, nowNs);
+            moveTo(best(nowNs));
+        }
+        long stillNs = nowNs - movedNs;
+        boolean hurried = chosen == null || (late && nowNs - owedNs >= LEAST_PROBE_GAP_NS);
+        long gapNs = hurried ? 0 : stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : stillNs / 2;
+        if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
+            if (chosen == null || group.isLeader(chosen.link)) {
+                moveTo(best(nowNs));
+            }
+            probe(nowNs);
+        }
+    }
+
+    private void probe(long nowNs) {
+        probedNs = nowNs;
+        floorId = probedId;
+        probedId = 0;
+        for (View view : views.values()) {
+            probedId = Math.max(probedId, view.endId);
+            if (view.unanswered < MOST_UNANSWERED) {
+                view.askedNs[view.unanswered++] = nowNs;
+                group.send(view.link, new NodeMessage.GetEnd(stream));
+            }
+        }
+    }
+
+    private void onEnd(View from, long endId) {
+        from.unanswered--;
+        from.endId = endId;
+        from.roundTripNs = platform.nanoTime() - from.askedNs[0];
+        from.askedNs[0] = from.askedNs[1];
+        nearNs = from.roundTripNs + STALE_NS;
+        for (View view : views.values()) {
+            if (view.roundTripNs > 0) {
+                nearNs = Math.min(nearNs, view.roundTripNs + STALE_NS);
+            }
+        }
+        if (chosen != null && chosen.endId >= owedId && endId > chosen.endId) {
+            owedId = endId;
+            owedNs = platform.nanoTime();
+        }
+    }
+
+    private void shun(View member, long nowNs) {
+        member.shunnedUntilNs = nowNs + SHUNNED_NS;
+        owedId = 0;
+    }
+
+    /** A follower that keeps up, or else the leader, or else whoever has the most. */
+    private @Nullable View best(long nowNs) {
+        Comparator<View> order = Comparator.<View, Boolean>comparing(view -> isFitFollower(view, nowNs))
+                .thenComparing(view -> group.isLeader(view.link))
+                .thenComparingLong(view -> isFitFollower(view, nowNs) ? view.rank : view.endId);
+        return views.values().stream().max(order).orElse(null);
+    }
+
+    private boolean isFitFollower(View view, long nowNs) {
+        return !group.isLeader(view.link)
+                && nowNs - view.shunnedUntilNs >= 0
+                && view.unanswered < MOST_UNANSWERED
+                && view.roundTripNs <= nearNs
+                && view.endId >= floorId;
+    }
+
+    private void moveTo(@Nullable View member) {
+        if (member == null || !member.equals(chosen)) {
+            listener.onLeaving();
+            chosen = member;
+            owedId = 0;
+        }
+    }
+}

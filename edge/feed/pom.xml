@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.kestrel</groupId><artifactId>kestrel-parent</artifactId><version>0.5.0</version><relativePath>../../pom.xml</relativePath></parent>
+  <artifactId>kestrel-feed</artifactId>
+  <description>Market data for many subscribers</description>
+  <dependencies>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-websocket</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

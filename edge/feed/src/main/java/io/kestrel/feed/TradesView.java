@@ -1,0 +1,111 @@
+package io.kestrel.feed;
+
+import io.kestrel.gateway.session.Listed;
+import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.FoldedNumbers;
+import io.kestrel.protocol.Generations;
+import io.kestrel.websocket.JsonMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A book's trades. Each message says through which ID of the stream its reader has them all, which is where to resume. */
+final class TradesView implements View {
+    private static final long PATIENCE_NS = 10_000_000_000L;
+
+    /** So that the reader of a quiet book does not have to resume from long ago. */
+    private static final int TICKS_PER_MARK = 5;
+
+    private final Listed listed;
+    private final Tape tape;
+    private final Supplier<OptionalLong> era;
+    private final Consumer<byte[]> out;
+    private final List<Print> trades = new ArrayList<>();
+    private long knownEra;
+    private long publishedId;
+    private int quietTicks;
+
+    TradesView(Listed listed, Tape tape, Supplier<OptionalLong> era, Consumer<byte[]> out) {
+        this.listed = listed;
+        this.tape = tape;
+        this.era = era;
+        this.out = out;
+        publishedId = tape.lastId();
+    }
+
+    @Override
+    public boolean onChange(long streamId, BookChange change) {
+        if (change.kind == BookChange.Kind.TRADED) {
+            trades.add(Print.of(streamId, change));
+            if (trades.size() == ITEMS_PER_MESSAGE) {
+                publish();
+            }
+        }
+        return !trades.isEmpty();
+    }
+
+    @Override
+    public void publish() {
+        if (!trades.isEmpty()) {
+            mark();
+        }
+    }
+
+    @Override
+    public void onTick() {
+        if (++quietTicks >= TICKS_PER_MARK && tape.lastId() > publishedId) {
+            mark();
+        }
+    }
+
+    @Override
+    public @Nullable Page page(Place from, long waitedNs) {
+        OptionalLong now = era.get();
+        if (now.isEmpty()) {
+            return null;
+        }
+        knownEra = now.getAsLong();
+        publish();
+        if (!(from instanceof Place.AfterTrade after)) {
+            return Page.Part.only(message(List.of(), tape.lastId()));
+        }
+        long afterId = FoldedNumbers.unfold(after.id(), tape.lastId());
+        boolean late = waitedNs > PATIENCE_NS;
+        if (after.era() != knownEra || Generations.of(afterId) != Generations.of(tape.lastId())) {
+            return new Page.Gap("the venue has been recovered since that ID was given");
+        } else if (afterId > tape.lastId()) {
+            return late ? new Page.Gap("the stream has not reached that ID") : null;
+        } else if (afterId < tape.floorId()) {
+            return new Page.Gap("the trades after that ID are no longer kept");
+        } else if (!tape.reachBackTo(afterId)) {
+            return late ? new Page.Gap("the trades after that ID could not be read in time") : null;
+        } else if (tape.hasLapsed(listed.id(), afterId)) {
+            return new Page.Gap("nobody followed this symbol for a while after that ID");
+        }
+        return replay(tape.after(listed.id(), afterId, ITEMS_PER_MESSAGE));
+    }
+
+    private Page replay(List<Print> missed) {
+        if (missed.size() < ITEMS_PER_MESSAGE) {
+            return Page.Part.only(message(missed, tape.lastId()));
+        }
+        long throughId = missed.get(missed.size() - 1).streamId();
+        return new Page.Part(Frames.of(message(missed, throughId)), new Place.AfterTrade(throughId, knownEra), false);
+    }
+
+    private void mark() {
+        quietTicks = 0;
+        publishedId = tape.lastId();
+        out.accept(Frames.of(message(trades, publishedId)));
+        trades.clear();
+    }
+
+    private JsonMessage message(List<Print> prints, long throughId) {
+        JsonMessage message =
+                new JsonMessage("trades").put("symbol", listed.symbol()).putFolded("through", throughId);
+        return Print.putAll(prints, listed, knownEra == 0 ? message : message.put("era", knownEra));
+    }
+}

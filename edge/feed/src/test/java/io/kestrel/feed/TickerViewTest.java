@@ -1,0 +1,61 @@
+package io.kestrel.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Book;
+import io.kestrel.protocol.BookChange;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tickers, and the best prices that they share with their own channel. */
+class TickerViewTest {
+    private static final long DAY_MS = 86_400_000;
+
+    private final Book book = Books.empty();
+    private final List<String> sent = new ArrayList<>();
+    private long nowMs = DAY_MS - 1_000;
+
+    @Test
+    void bestPricesAreSentOnlyWhenTheyChange() {
+        View view = new BestView(Books.LISTED, book, this::record);
+        assertThat(Wire.text(Wire.message(view.page(Place.START, 0)))).isEqualTo("{'type':'best','symbol':'A/B'}");
+        apply(view, BookChange.Kind.ADDED, 200, 3);
+        apply(view, BookChange.Kind.ADDED, 201, 4);
+        apply(view, BookChange.Kind.REMOVED, 200, 3);
+
+        assertThat(sent)
+                .containsExactly(
+                        "{'type':'best','symbol':'A/B','ask':'10.00','ask_quantity':'0.3'}",
+                        "{'type':'best','symbol':'A/B','ask':'10.05','ask_quantity':'0.4'}");
+    }
+
+    @Test
+    void aTickerAddsUpTheDayAndStartsAgainAtMidnight() {
+        View view = new TickerView(Books.LISTED, book, () -> nowMs, this::record);
+        for (long price : new long[] {200, 204, 198, 202}) {
+            apply(view, BookChange.Kind.ADDED, price, 5);
+            apply(view, BookChange.Kind.TRADED, price, 5);
+        }
+        view.onTick();
+        nowMs = DAY_MS + 1;
+        view.onTick();
+
+        assertThat(sent)
+                .endsWith(
+                        "{'type':'ticker','symbol':'A/B','last':'10.10','open':'10.00','high':'10.20','low':'9.90','volume':'2.0','count':4,'since_ms':86399000}",
+                        "{'type':'ticker','symbol':'A/B','last':'10.10','volume':'0.0','count':0,'since_ms':86400000}");
+    }
+
+    private void apply(View view, BookChange.Kind kind, long price, long lots) {
+        BookChange change = Books.change(kind, false, price, lots);
+        change.timeMs = nowMs;
+        book.apply(1, change);
+        view.onChange(1, change);
+        view.publish();
+    }
+
+    private void record(byte[] frame) {
+        sent.add(Wire.text(Wire.message(frame)));
+    }
+}
