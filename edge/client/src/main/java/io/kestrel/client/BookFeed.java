@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.OptionalLong;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -3,7 +3,6 @@ package io.kestrel.feed;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** What can be subscribed to, for each symbol. */
 enum Channel {
@@ -13,7 +12,8 @@ enum Channel {
     TRADES(0, false),
     TICKER(1_000, true);
 
-    static final List<String> LABELS = Stream.of(values()).map(Channel::label).toList();
+    static final List<Channel> ALL = List.of(values());
+    static final List<String> LABELS = ALL.stream().map(Channel::label).toList();
 
     /** The least time between two updates. */
     final long intervalNs;

@@ -8,6 +8,7 @@ import io.kestrel.websocket.MarketData;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -57,7 +58,7 @@ public final class Distributor implements MarketData {
     private final Map<Name, Topic> topics = new HashMap<>();
     private final Queue<Subscriber> due = new ArrayDeque<>();
     private final Queue<Subscriber> full = new ArrayDeque<>();
-    private final long[] subscriptions = new long[Channel.values().length];
+    private final Map<Channel, Integer> subscriptions = new EnumMap<>(Channel.class);
     private final Queue<Post> posts = new ConcurrentLinkedQueue<>();
     private final AtomicLong postedBytes = new AtomicLong();
     private long nowNs;
@@ -93,7 +94,7 @@ public final class Distributor implements MarketData {
 
     public void measure(Readings out) {
         for (Channel channel : Channel.values()) {
-            out.add(Metric.MARKET_SUBSCRIPTIONS, channel, subscriptions[channel.ordinal()]);
+            out.add(Metric.MARKET_SUBSCRIPTIONS, channel, subscriptions.getOrDefault(channel, 0));
         }
         out.add(Metric.MARKET_SENT_BYTES, batch.sentBytes());
         out.add(Metric.MARKET_GAPS, gaps);
@@ -133,7 +134,8 @@ public final class Distributor implements MarketData {
             nowNs = turnNs;
             return false;
         }
-        long startNs = nowNs = clockNs.getAsLong();
+        nowNs = clockNs.getAsLong();
+        long startNs = nowNs;
         while (!posts.isEmpty() && nowNs - startNs < sliceNs / 2) {
             take(posts.remove());
             nowNs = clockNs.getAsLong();
@@ -180,7 +182,7 @@ public final class Distributor implements MarketData {
     }
 
     void countSubscriptions(Channel channel, int change) {
-        subscriptions[channel.ordinal()] += change;
+        subscriptions.merge(channel, change, Integer::sum);
     }
 
     private void take(Post post) {

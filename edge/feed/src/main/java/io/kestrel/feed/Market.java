@@ -64,7 +64,9 @@ public final class Market {
         this.loop = loop;
         this.config = config;
         this.key = key;
-        tickedNs = retriedNs = currentNs = loop.nanoTime();
+        tickedNs = loop.nanoTime();
+        retriedNs = tickedNs;
+        currentNs = tickedNs;
         for (Channel channel : Channel.values()) {
             Round round = new Round();
             round.publishedNs = tickedNs;

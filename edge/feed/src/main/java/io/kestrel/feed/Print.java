@@ -9,8 +9,7 @@ import java.util.List;
 /** A trade, as the public sees it. */
 record Print(long streamId, boolean takerBuys, long price, long lots, long timeMs, int generation, long resultId) {
     static Print of(long streamId, BookChange trade) {
-        return new Print(
-                streamId, !trade.buy, trade.price, trade.lots, trade.timeMs, trade.generation, trade.resultId);
+        return new Print(streamId, !trade.buy, trade.price, trade.lots, trade.timeMs, trade.generation, trade.resultId);
     }
 
     static JsonMessage putAll(List<Print> trades, Listed listed, JsonMessage message) {

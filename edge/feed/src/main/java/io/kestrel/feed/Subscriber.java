@@ -60,7 +60,7 @@ final class Subscriber implements MarketData.Subscriptions {
         boolean wanted = type.equals("subscribe");
         String symbol = message.text("symbol");
         Channel channel =
-                message.has("channel") ? Channel.values()[message.choice("channel", Channel.LABELS)] : Channel.BOOK;
+                message.has("channel") ? Channel.ALL.get(message.choice("channel", Channel.LABELS)) : Channel.BOOK;
         Place from = wanted && channel == Channel.TRADES && message.has("after")
                 ? new Place.AfterTrade(
                         message.number("after", 0, Long.MAX_VALUE), message.number("era", 0, Long.MAX_VALUE, 0))

@@ -104,7 +104,8 @@ final class Tape implements BookFeed.Tap {
             return;
         }
         earlier.entries.descendingIterator().forEachRemaining(entries::addFirst);
-        earlier.byInstrument.forEach((instrument, trades) -> tradesOf(instrument).putAll(trades));
+        earlier.byInstrument.forEach(
+                (instrument, trades) -> tradesOf(instrument).putAll(trades));
         earlier.lapses.forEach(lapses::putIfAbsent);
         afterId = earlier.afterId;
         lose(earlier.lostId);
@@ -118,7 +119,8 @@ final class Tape implements BookFeed.Tap {
     List<Print> after(int instrument, long id, int most) {
         List<Print> found = new ArrayList<>();
         // A stream would first count all of them.
-        Iterator<Print> trades = tradesOf(instrument).tailMap(id, false).values().iterator();
+        Iterator<Print> trades =
+                tradesOf(instrument).tailMap(id, false).values().iterator();
         while (found.size() < most && trades.hasNext()) {
             found.add(trades.next());
         }

@@ -60,7 +60,7 @@ class DepthViewTest {
 
     private BookChange randomChange() {
         boolean buy = random.nextBoolean();
-        long price = 1 + random.nextInt(1_000);
+        long price = 1L + random.nextInt(1_000);
         BigInteger lots = book.levels(buy).get(price);
         return lots == null || random.nextInt(3) == 0
                 ? Books.change(BookChange.Kind.ADDED, buy, price, 1 + random.nextInt(9))

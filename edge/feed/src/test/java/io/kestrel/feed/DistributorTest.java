@@ -71,7 +71,8 @@ class DistributorTest implements Upstream {
     void aBurstGapsOnlyWhoeverHasStalled() {
         Socket slow = subscriber("book");
         Socket stalled = subscriber("book");
-        slow.full = stalled.full = true;
+        slow.full = true;
+        stalled.full = true;
         publish(200, 10_000);
         runForMs(100);
         slow.full = false;

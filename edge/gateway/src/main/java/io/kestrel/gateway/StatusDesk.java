@@ -58,8 +58,7 @@ public final class StatusDesk implements Link.Listener {
         if ((scope != Scope.READ && scope != Scope.ADMIN && scope != Scope.NODE)
                 || link.queuedBytes() > UNREAD_STATUS_BYTES
                 || !(NodeMessage.CODEC.decode(frame) instanceof NodeMessage.GetStatus)) {
-            throw new MalformedException(
-                    "a " + kind + " gives only its status, and only to a read, admin or node key");
+            throw new MalformedException("a " + kind + " gives only its status, and only to a read, admin or node key");
         } else if (revoked.test(link.identity())) {
             refuse(link, NodeMessage.Rejected.REVOKED);
         } else if (link.identity().isOutside() && !knowsRevocations.getAsBoolean()) {

@@ -2,9 +2,7 @@ package io.kestrel.websocket;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.kestrel.client.ReportCursor;
-import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
@@ -16,6 +14,7 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,8 +23,6 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */

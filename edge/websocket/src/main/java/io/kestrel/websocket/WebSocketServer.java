@@ -1,11 +1,11 @@
 package io.kestrel.websocket;
 
-import io.netty.channel.ChannelPipeline;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.real.Tls;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;

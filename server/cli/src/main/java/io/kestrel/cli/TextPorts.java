@@ -1,8 +1,8 @@
 package io.kestrel.cli;
 
+import io.kestrel.config.NodeConfig;
 import io.kestrel.feed.Distributor;
 import io.kestrel.feed.Market;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.fix.FixServer;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.gateway.text.TextMemory;
