@@ -5,8 +5,7 @@ and read the diffs of existing tests, checkers, planted bugs, models and audit f
 At 9ac5f077 the runner discovered every test method in the sources, but for those of the two manual classes and five in `RunnerTest`,
 which has manual samples.
 
-**Not yet checked by another:** the audit's two mends (81bc559c, 97015e1d); L18's, L15's and O24's changed tests; `RandomSeedsTest`'s further seeds; and `PostingContract`'s
-wait for a killed ledger's last commit, which through a pooler could land between two of the test's queries.
+The later changes, through **8a509d41**, were [checked by a model that did not write them](#changed-after-72c64f26), by reading each against its earlier version.
 
 ## Loosened, and restored
 
@@ -54,3 +53,18 @@ So no lasting fault showed. One late move can still cost a round trip more than 
 | Rolling upgrades from 0.2.0 and 0.3.0 | Those peers are refused. The same steps run from 0.4.0, and the stopped upgrades keep the load and its checks on both buses |
 | Link version 1, also in the audit | Its refusal is tested |
 | `RecentSettingsTest`, `LossMarkerTest`, Kafka's topic of names, `--issued` | The code is deleted |
+
+## Changed after 72c64f26
+
+| Test | Verdict |
+| --- | --- |
+| The audit's take-over (81bc559c) | The old step was wrong, since [a gateway may refuse](../docs/orders.md#sessions) a take-over so soon after another logon. The fence is checked as before, and a second refusal still ends the run. One `unavailable` for any other cause now passes too |
+| The audit's reads (97015e1d) | Stricter: every node's copy is compared through the closings. An empty range is no longer asked for, but each bus node's rows must still equal the whole stream |
+| L18, in `LedgersTest` | Stricter. The same file is staged, its expected failure is an assertion, and two cases are new |
+| L15, in `FirstGroupTest` | As strict. Only the second group's setup was added, without which the expected failure would have had a second cause |
+| O24, in `OverdraftTest` and `FundsCheckTest` | Stricter. Every assertion stays, and the alarm is asserted, also after a snapshot |
+| `PostingContract` | As strict. It waits for the cursor's row, changes no value, and keeps its assertions. A commit is sent only after that row is locked, so the wait is long enough |
+| `RandomSeedsTest`, seeds 1 to 2,048 | As strict as 0.4.0's on 32 cores, with the same workload |
+| `RandomSeedsTest`, the 512 further seeds | Looser than the mix that they replace: about 150 seeds halt or lose a group, where about 610 did. Seed 2056 does neither. Only its one message is excused, but it ends before its last audit |
+
+No test covers a265bdae, by which `restart` refuses a ledger that cannot tell whether the key is revoked.
