@@ -6,13 +6,58 @@ virtual machine with one ext4 disk, and everything shares its loopback. Cells wi
 
 ## The three largest parts
 
-1. **A gateway's `send` to its trader.** It is 54% of the gateways' samples, or about 11 us an order. `recv` and `epoll_wait` are 18% more, and
-   all of their Java is about a fifth. Only fewer sends can cut it, and there is already about one for an order.
-2. **The price of an entry, in nine replicas.** They pay for turns, not orders. Leaders poll, and spend 42 to 56% of their samples finding nothing.
-   A bus follower applies in a tenth of its loop's time; the rest is waking, decoding by reflection, and waking its log's thread.
-3. **Applying, six times over.** Each replica of order management and of matching takes about 0.5 us an order, and the ledgers 3.4 in all.
+1. **The gateways' system calls: 17 us an order.** `send` is 54% of their samples, or about 11 us, and `recv` and `epoll_wait` are 18%. A program in C
+   [needs 13](gateway-writes.md#the-roofline). All of their Java is under 4 us. Only fewer sends can cut it much, and there is about one for an order.
+2. **The price of an entry in nine replicas: about 14 us an order.** They pay for turns, not orders. Leaders poll, which is 42 to 56% of their samples.
+   The logs' threads take 3.5 us. A bus follower applies in a tenth of its loop's time; the rest is waking, decoding by reflection, and waking its log's thread.
+3. **Applying six times, and posting three times: about 9 us an order.** A replica of order management takes about 1 us, one of matching 0.6, and a ledger 1.3.
 
-For the wait, the order differs: the four commits, then the way in with its timers, then the applies. For an answer, the way back is second.
+For the wait the order differs: the four commits, then the way in with its timers, then the applies. For an answer, the way back is second.
+
+## Each thread
+
+`./kestrel bench --fault none --warm-up 6 --seconds 8` on an idle machine, with a cluster built just after 8a509d41. Cells are medians of three runs, in which the host
+withheld 4, 22 and 5 s. "Queued" is time spent waiting for a core. The last column is an estimate, from the C program, the bare path's calls and the profile's shares.
+
+| Threads | How many | Cores | Of those, kernel | Queued | Runs a second | us an order | Least |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gateways' loops | 8 | 6.37 | 5.23 | 0.20 | 5,200 | 21.2 | 14 |
+| Their FIX and WebSocket loops, with no trader | 12 | 0.22 | 0.12 | 0.37 | 4,700 | 0.7 | 0 |
+| Their collector's refinement | 4 | 0.16 | 0.01 | 0.06 | 580 | 0.5 | 0 |
+| Order management: the leader's loop | 1 | 0.92 | 0.44 | 0.08 | 680 | 3.1 | 1.4 |
+| Its followers' loops, which also sort reports | 2 | 1.03 | 0.23 | 0.12 | 4,200 | 3.4 | 2.7 |
+| Matching: the leader's loop | 1 | 0.88 | 0.50 | 0.10 | 620 | 2.9 | 0.8 |
+| Its followers' loops | 2 | 0.56 | 0.10 | 0.16 | 3,700 | 1.9 | 1.3 |
+| The bus: the leader's loop | 1 | 0.92 | 0.63 | 0.06 | 1,000 | 3.1 | 0.5 |
+| Its followers' loops | 2 | 0.29 | 0.13 | 0.17 | 4,700 | 1.0 | 0.3 |
+| The logs' threads, and those that fill their files | 18 | 1.04 | 0.79 | 0.79 | 25,900 | 3.5 | 2 |
+| Ledgers, by process | 3 | 1.2 | | | | 4.0 | 2, for SQLite |
+| **The cluster,** with its lesser threads | | **14.0** | | | | **47** | **25** |
+| The generator's lanes, which spin | 9 | 8.91 | 7.13 | 0.03 | 450 | 30 | |
+
+By process, gateways take 6.8 cores, order management 2.5, matching 1.9, the bus 1.7 and ledgers 1.2. So 7.5 cores is about the least over loopback.
+A log's thread waits for a core three quarters as long as it runs, although a quarter of the cores are idle.
+
+## Where the wait goes
+
+0.4.0 (5eb6bcf) under [the mended generator](generator-as-yardstick.md), in turn with the runs above. A column is one run, headed by the seconds that the host withheld.
+Cells are the mean ms of the middle tenth and of the slowest 1%.
+
+| Stage | 1 s | 16 s | 66 s | Least at the median |
+| --- | --- | --- | --- | --- |
+| The generator | 0.1, 0.1 | 0.1, 2.2 | 0.3, 10.5 | 0.05 |
+| Through a gateway into an entry | 1.3, 3.8 | 1.5, 2.5 | 2.0, 8.7 | 0.3 |
+| Four commits | 3.1, 6.7 | 4.2, 13.1 | 6.7, 34.4 | About 3, with the hops |
+| Four applies | 0.5, 1.0 | 0.8, 2.0 | 1.4, 37.4 | 0.3 |
+| Between the groups | 0.4, 0.6 | 0.6, 1.9 | 1.2, 8.3 | |
+| To the reader | 0.2, 0.4 | 0.2, 0.6 | 0.4, 1.7 | 0.05 |
+| An answer's way back through a gateway | 2.2, 8.7 | 3.4, 9.3 | 5.2, 15.0 | 0.5, for 45 sends on each loop |
+| **A trade, p50 / p99** | 5.5 / 9.5 | 7.4 / 19.3 | 11.4 / 92 | |
+| **An answer** | 6.7 / 15.2 | 9.4 / 22.0 | 14.3 / 94 | |
+| **`bench-bare`,** just afterwards | 3.4 / 4.4 | 3.1 / 4.2 | 3.3 / 4.3 | |
+
+The later cluster is no different: a trade took 7.0 / 15.2, 7.0 / 23.1 and 6.0 / 11.2, and an answer 8.9 / 17.0, 8.6 / 23.6 and 7.4 / 16.8. On the quiet host the commits are
+already as quick as the bare ones at the median. The rest is the way in, and for the tail, whatever the host withholds.
 
 ## Each stage
 
@@ -31,7 +76,7 @@ A hand-off is a step for which another thread must wake, or come round to its ne
 | An answer: its receipt | Order management's leader, and a commit | 1 + 4 | As above, often in an entry apart from its results | 3 | One entry for both |
 | Its way back | A follower, perhaps the spare that is fed every 2 ms; a gateway's loop; often a sibling or spare writer | 2 or 3 | A `send` to each of eight loops; 0.9 `send`s an order to traders | | 1 hand-off from the leader; 10 to 12 us a `send`, in C |
 
-So a trade has 23 hand-offs where 15 would do, and an answer 19 or 20 where 12 would. An entry of requests causes 15 syncs: three each for its
+So a trade has 23 hand-offs where 15 would do, and an answer, with the trader's own, 19 or 20 where 12 would. An entry of requests causes 15 syncs: three each for its
 requests, orders, results, settlement and trades, and up to three more for its receipts. The disk took 6,200 flushes a second.
 
 ## What was known before
