@@ -51,7 +51,9 @@ public final class Audit {
             if (Directive.isOne(in)) {
                 return new Forwarded(null, false, Directive.CODEC.read(in));
             }
-            boolean marked = (in.buffer().getByte(in.position()) & Directive.PROTECTED) != 0;
+            Reader head = new Reader().wrap(in.buffer(), in.position(), in.remaining());
+            new Request().readPrefix(head);
+            boolean marked = (head.u8() & Directive.PROTECTED) != 0;
             return new Forwarded(new Request().read(in), marked, null);
         }
     }
