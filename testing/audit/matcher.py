@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from record import Execution, Stamp
-from venue import LISTINGS
+from venue import LISTINGS, MAKER_BPS, TAKER_BPS, fee, house_of
 
 GENERATION = 1
 
@@ -124,9 +124,16 @@ class Matcher:
         side, terms = "buy" if taker.buy else "sell", LISTINGS[taker.instrument]
         result_id = self._result("fill", taker.instrument, taker.account, taker.number, maker.account, maker.number,
                                  price, lots, trade_id=stamp.trade_id)
+        fees = []
+        for order in (maker, taker):
+            asset, units = terms.proceeds(order.buy, price, lots)
+            fees.append(fee(units, order is maker))
+            if fees[-1]:
+                self.available[order.account, asset] -= fees[-1]
+                self.available[house_of(self.layout.group_of(order.account)), asset] += fees[-1]
         self.trades[f"trades-{self.layout.group_of(taker.account)}", self.group].append((self.request, (
             self.group, result_id, taker.instrument, buyer.account, seller.account, price, lots, *stamp, side,
-            buyer.number, seller.number)))
+            buyer.number, seller.number, *fees)))
         self.fills[stamp.trade_id] = (taker.instrument, side, price, lots, stamp, buyer, seller)
         for order, sign in ((buyer, 1), (seller, -1)):
             self.available[order.account, terms.quote] -= sign * price * lots * terms.quote_units
@@ -166,7 +173,8 @@ class Matcher:
         self.frozen[holding] -= amount
 
     def _result(self, *fields, trade_id=""):
-        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields, self.time_ms, trade_id)
+        rates = (MAKER_BPS * 100, TAKER_BPS * 100) if trade_id else ("", "")
+        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields, self.time_ms, trade_id, *rates)
 
     def _emit(self, stream, cause, *fields):
         rows = self.rows[stream]

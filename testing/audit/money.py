@@ -7,7 +7,7 @@ from itertools import product
 
 from checks import numbered, require, require_same
 from record import Answer, Execution
-from venue import ASSETS, LISTINGS, decimal
+from venue import ASSETS, LISTINGS, decimal, fee, house_of
 
 # A leader reads its clock once for many entries, and may be frozen between the reading and an entry.
 CLOCK_SLACK_S = 1
@@ -24,16 +24,21 @@ def instant(time_ms):
 def exact_legs(checks):
     """8  A fill moves exactly its price times its quantity, in its instrument's two assets"""
     expected = []
-    for instrument, _, price, lots, stamp, *orders in checks.matcher.fills.values():
+    for instrument, taker_side, price, lots, stamp, *orders in checks.matcher.fills.values():
         terms = LISTINGS[instrument]
         for order in orders:
-            for sign, (asset, units) in ((-1, terms.funds(order.buy, price, lots)),
-                                         (1, terms.proceeds(order.buy, price, lots))):
-                expected.append(f"{order.account},{asset},{ASSETS[asset][0]},{instant(stamp.time_ms)},"
-                                f"{'buy' if order.buy else 'sell'},{stamp.trade_id},{terms.symbol},"
-                                f"{decimal(price, terms.tick)},{decimal(lots, terms.lot)},{order.number},"
-                                f"{amount(sign * units, asset)}")
-    legs = [line.rsplit(",", 2)[0] for line in checks.record.statements if line.split(",", 5)[4] in ("buy", "sell")]
+            side = "buy" if order.buy else "sell"
+            paid, cost = terms.funds(order.buy, price, lots)
+            got, proceeds = terms.proceeds(order.buy, price, lots)
+            charged, house = fee(proceeds, side != taker_side), house_of(checks.record.layout.group_of(order.account))
+            for account, kind, asset, units in ((order.account, side, paid, -cost), (order.account, side, got, proceeds),
+                                                (order.account, "fee", got, -charged), (house, "fee", got, charged)):
+                if units:
+                    expected.append(f"{account},{asset},{ASSETS[asset][0]},{instant(stamp.time_ms)},{kind},"
+                                    f"{stamp.trade_id},{terms.symbol},{decimal(price, terms.tick)},"
+                                    f"{decimal(lots, terms.lot)},{order.number},{amount(units, asset)}")
+    legs = [line.rsplit(",", 2)[0] for line in checks.record.statements
+            if line.split(",", 5)[4] in ("buy", "sell", "fee")]
     require_same("the statements' legs", sorted(legs), sorted(expected))
     for row in (row.split(",") for point in checks.record.checkpoints for row in point.balances):
         asset, available, frozen = map(int, row[1:4])

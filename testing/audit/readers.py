@@ -7,7 +7,7 @@ from cluster import unguarded
 
 LEDGER_COLUMNS = {
     "trades": "id, id - 1, matching_group, result_id, instrument, buyer, seller, price, quantity, time_ms, trade_id,"
-              " taker_side, buyer_request, seller_request",
+              " taker_side, buyer_request, seller_request, maker_fee, taker_fee",
     "changes": "id, time_ms, after_trade_id, number, kind, account, asset, units, name"}
 
 

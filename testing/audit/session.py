@@ -13,7 +13,7 @@ from record import Checkpoint, Trim, Window
 from restorer import Restorer
 from trader import Trader
 from treasurer import Treasurer
-from venue import ASSETS, LISTINGS
+from venue import ASSETS, LISTINGS, MAKER_BPS, TAKER_BPS
 
 ACCOUNTS = range(1, 9)
 PROTOCOLS = {3: "websocket", 4: "websocket", 5: "fix", 6: "fix"}
@@ -93,6 +93,7 @@ class Session:
             self.cluster.run("add-instrument", "--instrument", instrument, "--symbol", terms.symbol,
                              "--base", terms.base, "--quote", terms.quote, "--tick", terms.tick, "--lot", terms.lot,
                              "--matching-group", self.record.layout.group_of(instrument))
+        self.cluster.run("fees", "--maker-bps", MAKER_BPS, "--taker-bps", TAKER_BPS)
 
     def _consumer(self, verb):
         in_parallel(lambda stream: self.cluster.run(verb, "--stream", stream, "audit"), self.streams)

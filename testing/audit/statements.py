@@ -9,10 +9,10 @@ from venue import LISTINGS
 
 
 def entries(lines):
-    """By (account, asset), the fields of all lines but openings and closings."""
+    """By (account, asset), the fields of all lines but openings, closings and fees."""
     listed = defaultdict(list)
     for row in (line.split(",") for line in lines):
-        if row[4] not in ("opening", "closing"):
+        if row[4] not in ("opening", "closing", "fee"):
             listed[int(row[0]), int(row[1])].append(row)
     return listed
 

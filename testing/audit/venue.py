@@ -6,6 +6,17 @@ from typing import NamedTuple
 ASSETS = {0: ("USD", 7), 1: ("BTC", 8), 2: ("ETH", 9)}  # Symbol and decimals.
 
 
+MAKER_BPS, TAKER_BPS = 10, 25
+
+
+def fee(proceeds, maker):
+    return proceeds * (MAKER_BPS if maker else TAKER_BPS) // 10_000
+
+
+def house_of(group):
+    return 1_000_000_000 + group
+
+
 class Listing(NamedTuple):
     symbol: str
     base: int

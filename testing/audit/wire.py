@@ -71,7 +71,7 @@ def decode_report(data):
     body = decode_body(head, request, fields.__next__)
     if head & 15 in (6, 7):
         return account, 0, body, Stamp()
-    return account, number, body, Stamp(next(fields, 0), "-".join(map(str, fields)))
+    return account, number, body, Stamp(next(fields, 0), "-".join(map(str, list(fields)[:3 * (head & 15 == 2)])))
 
 
 def decode_body(head, request, take):
