@@ -39,7 +39,7 @@ groups:
           runbook: 'Start the members that are down. After reboots all must be present; if one is gone for good, use `kestrel force-admission`.'
 
       - alert: KestrelNoneServing
-        expr: kestrel:group_known{group=~"gateway|ledger"} unless on (job, group) kestrel_ready == 1
+        expr: kestrel:group_known{group=~"gateway|ledger|feed"} unless on (job, group) kestrel_ready == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -140,6 +140,14 @@ groups:
           summary: 'Requests through {{ $labels.node }} wait over 100 ms'
           runbook: 'If only this gateway is slow, add gateways. Otherwise find the group whose `kestrel_queue_bytes` or sync times have risen.'
 
+      - alert: KestrelMarketDataBehind
+        expr: kestrel_market_lag_seconds > 0.25
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Market data from {{ $labels.node }} is late, in {{ $labels.stage }}'
+          runbook: 'For `sending`, run `kestrel add-feed` and move subscribers there. For `reading`, give the process more cores, and check matching.'
+
       - alert: KestrelOverloaded
         expr: sum by (job) (rate(kestrel_answers_total{outcome="overloaded"}[1m])) > 0
         for: 1m
@@ -169,4 +177,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} is near its limit of connections'
-          runbook: 'Raise its file limit, or add a gateway.'
+          runbook: 'Raise its file limit, or add a gateway or feed.'

@@ -13,5 +13,5 @@ scrape_configs:
     authorization:
       credentials_file: kestrel.key   # the output of: kestrel key --config FILE metrics prometheus
     static_configs:
-      # Each node's host, as its address gives it, and its http_port.
+      # Each node's host, as its address gives it, and its http_port. Gateways, ledgers and feeds have one too.
       - targets: ['10.0.0.1:7416', '10.0.0.2:7417', '10.0.0.3:7418']

@@ -80,7 +80,7 @@ class Cluster:
         return done.stdout
 
     def create(self, before_ledgers, *options):
-        self.run("create", "--hosts", HOST, *options)
+        self.run("create", "--hosts", HOST, "--feeds", 0, *options)
         file = self.folder / "cluster.toml"
         text = file.read_text()
         self.id = re.search(r'^id = "(.+)"', text, re.M)[1]

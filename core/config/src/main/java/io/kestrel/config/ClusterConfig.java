@@ -65,11 +65,13 @@ public record ClusterConfig(
                 .count();
     }
 
-    /** How many nodes are on this one's host, itself included. */
+    /** How many nodes are on this one's host, itself included. Feeds give way to the others, so they count only if it has nothing else. */
     public int nodesBeside(NodeConfig node) {
-        return (int) nodes.stream()
+        List<NodeConfig> beside = nodes.stream()
                 .filter(other -> other.address().host().equals(node.address().host()))
-                .count();
+                .toList();
+        int others = (int) beside.stream().filter(other -> !other.isFeed()).count();
+        return others > 0 ? others : beside.size();
     }
 
     /** The names of the replicated groups, in the file's order. */

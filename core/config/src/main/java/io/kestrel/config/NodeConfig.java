@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One process. Its group is {@code oms-N}, {@code matching-N}, {@code bus-N}, {@code gateway} or {@code ledger}.
+ * One process. Its group is {@code oms-N}, {@code matching-N}, {@code bus-N}, {@code gateway}, {@code ledger} or {@code feed}.
  *
  * @param heapMib the Java heap of a node that is started in the background
  * @param jdbcUrl a ledger's database, or empty for SQLite in its data folder
@@ -16,6 +16,7 @@ public record NodeConfig(
         String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports) {
     public static final String GATEWAY = "gateway";
     public static final String LEDGER = "ledger";
+    public static final String FEED = "feed";
     public static final int DEFAULT_HEAP_MIB = 1024;
 
     public NodeConfig(String name, String group, Address address, Path dataDir) {
@@ -26,7 +27,7 @@ public record NodeConfig(
         this(name, group, address, dataDir, heapMib, jdbcUrl, Ports.NONE);
     }
 
-    /** Further ports on the node's host, each 0 if its service is off. Only a gateway has FIX and WebSocket. */
+    /** Further ports on the node's host, each 0 if its service is off. A gateway may have FIX and WebSocket, and a feed has WebSocket. */
     public record Ports(int fix, int webSocket, int http) {
         public static final Ports NONE = new Ports(0, 0, 0);
 
@@ -53,6 +54,11 @@ public record NodeConfig(
 
     /** Whether this is a member of a replicated group. */
     public boolean isReplica() {
-        return !group.equals(GATEWAY) && !group.equals(LEDGER);
+        return !group.equals(GATEWAY) && !group.equals(LEDGER) && !isFeed();
+    }
+
+    /** Whether it serves market data, and nothing else. */
+    public boolean isFeed() {
+        return group.equals(FEED);
     }
 }

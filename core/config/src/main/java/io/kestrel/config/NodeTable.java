@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /** One {@code [[node]]} table. */
 final class NodeTable {
-    private static final Pattern GROUP = Pattern.compile("(oms|matching|bus)-[1-9][0-9]{0,2}|gateway|ledger");
+    private static final Pattern GROUP = Pattern.compile("(oms|matching|bus)-[1-9][0-9]{0,2}|gateway|ledger|feed");
     private static final Pattern ADDRESS = Pattern.compile("(?:([\\w.-]+)|\\[([0-9a-fA-F:.]+)]):([0-9]{1,5})");
 
     private NodeTable() {}
@@ -31,7 +31,7 @@ final class NodeTable {
         }
         String group = section.text("group");
         if (!GROUP.matcher(group).matches()) {
-            throw section.error("group", "must be oms-N, matching-N, bus-N, gateway or ledger");
+            throw section.error("group", "must be oms-N, matching-N, bus-N, gateway, ledger or feed");
         }
         if (section.has("jdbc_url") && !group.equals(NodeConfig.LEDGER)) {
             throw section.error("jdbc_url", "only a ledger has a database");
@@ -45,16 +45,24 @@ final class NodeTable {
                 section.path("data_dir", "data/" + name),
                 (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
                 section.text("jdbc_url", ""),
-                new NodeConfig.Ports(
-                        gatewayPort(section, "fix_port", group), gatewayPort(section, "websocket_port", group), (int)
-                                section.number("http_port", 0, 65_535, 0)));
+                readPorts(section, group));
     }
 
-    private static int gatewayPort(Section section, String key, String group) {
-        if (section.has(key) && !group.equals(NodeConfig.GATEWAY)) {
-            throw section.error(key, "only a gateway has this port");
+    private static NodeConfig.Ports readPorts(Section section, String group) {
+        boolean gateway = group.equals(NodeConfig.GATEWAY);
+        boolean feed = group.equals(NodeConfig.FEED);
+        if (section.has("fix_port") && !gateway) {
+            throw section.error("fix_port", "only a gateway has this port");
         }
-        return (int) section.number(key, 0, 65_535, 0);
+        if (section.has("websocket_port") && !gateway && !feed) {
+            throw section.error("websocket_port", "only a gateway or a feed has this port");
+        }
+        int webSocket = (int) section.number("websocket_port", 0, 65_535, 0);
+        if (feed && webSocket == 0) {
+            throw section.error("group", "a feed needs a websocket_port");
+        }
+        return new NodeConfig.Ports((int) section.number("fix_port", 0, 65_535, 0), webSocket, (int)
+                section.number("http_port", 0, 65_535, 0));
     }
 
     private static String portLine(String key, int port) {

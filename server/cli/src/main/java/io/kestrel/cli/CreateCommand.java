@@ -34,7 +34,7 @@ final class CreateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterConfig config = Creation.describe(file, layout.toLayout().hosts(hosts));
+        ClusterConfig config = Creation.describe(file, layout.toLastingLayout().hosts(hosts));
         try (Output out = new Output()) {
             out.row("node", "address");
             for (NodeConfig node : config.nodes()) {

@@ -43,6 +43,7 @@ public final class Kestrel {
             FormatCommand.class,
             AddGroupCommand.class,
             LedgerCommands.Add.class,
+            AddFeedCommand.class,
             LedgerCommands.PrintSchema.class,
             CertifyCommand.class,
             SetupCommand.class,

@@ -33,6 +33,13 @@ final class LayoutOptions {
     @Option(names = "--gateways", paramLabel = "N", description = "Default: 2 to 4, by cores and accounts.")
     private @Nullable Integer gateways;
 
+    @Option(
+            names = "--feeds",
+            paramLabel = "N",
+            description =
+                    "Processes that serve market data, without a key. Default: 1 for up and create, unless TLS is used.")
+    private @Nullable Integer feeds;
+
     @Option(names = "--matching-groups", paramLabel = "N", description = "Default: 1.")
     private @Nullable Integer matchingGroups;
 
@@ -70,6 +77,11 @@ final class LayoutOptions {
             arguments.add("--kafka=" + kafka);
         }
         return arguments;
+    }
+
+    /** For a cluster that is kept. */
+    Layout toLastingLayout() {
+        return feeds == null ? toLayout().usualFeeds() : toLayout();
     }
 
     Layout toLayout() {
@@ -121,6 +133,11 @@ final class LayoutOptions {
                         gateways,
                         Layout::gateways,
                         config -> config.members(NodeConfig.GATEWAY).size()),
+                new Choice(
+                        "--feeds",
+                        feeds,
+                        Layout::feeds,
+                        config -> config.members(NodeConfig.FEED).size()),
                 new Choice(
                         "--matching-groups",
                         matchingGroups,

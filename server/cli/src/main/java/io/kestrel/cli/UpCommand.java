@@ -32,7 +32,8 @@ final class UpCommand implements Callable<Integer> {
                                 "added " + ledger.name() + " to the cluster's file, as the record had only one copy"));
             }
         }
-        try (Cluster cluster = newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLayout()) : target.open()) {
+        try (Cluster cluster =
+                newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLastingLayout()) : target.open()) {
             cluster.up();
             cluster.awaitWarm();
             ClusterStatus status = cluster.status();

@@ -56,6 +56,7 @@ class PreviousReleaseTest {
                         .toList();
                 assertThat(left).contains("oms-1-b", "matching-1-b", "bus-1-b", "gateway-2", "ledger-2");
                 assertThat(left).noneMatch(name -> name.endsWith("-a"));
+                local.run("add-feed").failedWith(1, "Upgrade every node first");
 
                 // Each group starts its new rules without waiting for the others, or for gateways and ledgers.
                 for (String group : GROUPS) {
@@ -67,6 +68,8 @@ class PreviousReleaseTest {
                 }
                 old.ok(local, "deposit --account 20 --asset 0 --amount 50 --id third");
                 local.ok("restart gateway-2 ledger-2 ledger-3");
+                local.ok("add-feed --port " + (local.port() + 70));
+                local.ok("restart feed-1");
                 assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
                 load.finishAndCheck();
             }

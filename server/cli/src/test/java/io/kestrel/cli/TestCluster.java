@@ -41,9 +41,10 @@ final class TestCluster implements AutoCloseable {
         return ports.first();
     }
 
-    /** Runs {@code up} for a small cluster, with any further options. */
+    /** Runs {@code up} for a small cluster, with any further options. It has no feed unless they ask for one. */
     TestCluster up(String options) {
-        ok("up --port " + port() + " --instruments 4 --accounts 20 --gateways 2 " + options);
+        ok("up --port " + port() + " --instruments 4 --accounts 20 --gateways 2 " + options
+                + (options.contains("--feeds") ? "" : " --feeds 0"));
         return this;
     }
 

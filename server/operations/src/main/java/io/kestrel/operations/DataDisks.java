@@ -22,7 +22,9 @@ public final class DataDisks {
     }
 
     public static void requireFit(Path clusterFile, NodeConfig node) throws IOException {
-        if (node.group().equals(NodeConfig.GATEWAY) || !node.jdbcUrl().isEmpty()) {
+        if (node.group().equals(NodeConfig.GATEWAY)
+                || node.isFeed()
+                || !node.jdbcUrl().isEmpty()) {
             return;
         }
         Path folder = node.dataDir().toAbsolutePath();

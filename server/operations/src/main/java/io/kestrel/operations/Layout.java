@@ -22,6 +22,7 @@ public final class Layout {
     public static final int DEFAULT_PORT = 7400;
     static final int MAX_GROUPS = 64;
     private static final int MAX_GATEWAYS = 256;
+    private static final int MAX_FEEDS = 64;
     /** What a gateway can take under a limit of 20,000 files. One more gateway is made, so that any may die. */
     private static final int ACCOUNTS_PER_GATEWAY = 14_000;
 
@@ -33,6 +34,8 @@ public final class Layout {
     private int gatewaysForAccounts;
     private int replicas = 3;
     private int gateways;
+    private int feeds;
+    private boolean feedIfOpen;
     private int omsGroups = 1;
     private int matchingGroups = 1;
     private int busGroups = 1;
@@ -84,6 +87,19 @@ public final class Layout {
 
     public Layout gateways(int count) {
         gateways = within("--gateways", count, 1, MAX_GATEWAYS);
+        return this;
+    }
+
+    public Layout feeds(int count) {
+        feeds = within("--feeds", count, 0, MAX_FEEDS);
+        feedIfOpen = false;
+        return this;
+    }
+
+    /** One feed, unless the cluster uses TLS. Such a cluster shows nothing without a key, and a feed asks for none. */
+    public Layout usualFeeds() {
+        feeds = 1;
+        feedIfOpen = true;
         return this;
     }
 
@@ -146,10 +162,14 @@ public final class Layout {
             groupByName.put("gateway-" + i, NodeConfig.GATEWAY);
         }
         groupByName.put("ledger-1", NodeConfig.LEDGER);
-        within("--port", port, 1, 65_536 - 2 * (groupByName.size() + gatewayCount() + replicas - 1));
+        within(
+                "--port",
+                port,
+                1,
+                65_536 - 2 * (groupByName.size() + gatewayCount() + replicas - 1) - NewFeeds.PORTS * feeds);
 
         List<NodeConfig> nodes = new ArrayList<>();
-        int heapMib = heapMib(groupByName.size() + replicas - 1);
+        int heapMib = heapMib(groupByName.size() + replicas - 1 + feeds);
         groupByName.forEach(
                 (name, group) -> nodes.add(node(name, group, nodes.size(), port + nodes.size(), home, heapMib)));
         int nextPort = port + nodes.size();
@@ -167,6 +187,15 @@ public final class Layout {
             nodes.add(node("ledger-" + i, NodeConfig.LEDGER, nodes.size(), nextPort, home, heapMib)
                     .withPorts(NodeConfig.Ports.NONE.withHttp(nextPort + 1)));
         }
+        boolean withheld = feedIfOpen && configOf(nodes).usesTls();
+        for (int i = 1; i <= feeds && !withheld; i++, nextPort += NewFeeds.PORTS) {
+            NodeConfig plain = node("feed-" + i, NodeConfig.FEED, nodes.size(), nextPort, home, heapMib);
+            nodes.add(NewFeeds.of(plain.name(), plain.address(), plain.dataDir(), heapMib));
+        }
+        return configOf(nodes);
+    }
+
+    private ClusterConfig configOf(List<NodeConfig> nodes) {
         return new ClusterConfig(
                 UUID.randomUUID().toString(),
                 1,

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Adds ledgers to a cluster's file. Each copies the record from the others when it starts. */
 public final class NewLedgers {
@@ -50,7 +49,7 @@ public final class NewLedgers {
                                     + " ledgers and needs no more; to add some anyway, give --hosts");
         }
         List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
-        int port = firstPort == 0 ? firstFree(Growth.nextPort(config), 2 * count) : firstPort;
+        int port = firstPort == 0 ? Ports.firstFree(Growth.nextPort(config), 2 * count) : firstPort;
         List<NodeConfig> ledgers = new ArrayList<>();
         for (int number = 1; ledgers.size() < count; number++) {
             String name = "ledger-" + number;
@@ -92,14 +91,6 @@ public final class NewLedgers {
             }
         }
         return said;
-    }
-
-    /** Another local cluster may have been given the ports that follow this one's. */
-    private static int firstFree(int from, int count) {
-        return IntStream.rangeClosed(from, 65_536 - count)
-                .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("no ports are free above " + from + "; give --port"));
     }
 
     /** The members of {@code oms-1}, first those whose hosts have no ledger. */

@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds out early, and in the operator's terminal, whether a node could listen on this machine. */
 public final class Ports {
@@ -61,6 +62,14 @@ public final class Ports {
 
     private static Optional<InetAddress> resolve(String host) {
         return Optional.ofNullable(new InetSocketAddress(host, 0).getAddress());
+    }
+
+    /** Another local cluster may have been given the ports that follow this one's. */
+    static int firstFree(int from, int count) {
+        return IntStream.rangeClosed(from, 65_536 - count)
+                .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no ports are free above " + from + "; give --port"));
     }
 
     static boolean isFree(int port) {

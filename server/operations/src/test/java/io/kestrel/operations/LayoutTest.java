@@ -51,8 +51,23 @@ class LayoutTest {
     }
 
     @Test
+    void aFeedMovesNoPortTakesNoCoreAndIsNotMadeUnaskedWhereKeysAreNeeded() {
+        ClusterConfig without = new Layout(LARGE).toConfig(HOME);
+        ClusterConfig usual = new Layout(LARGE).usualFeeds().toConfig(HOME);
+
+        assertThat(usual.nodes()).startsWith(without.nodes().toArray(NodeConfig[]::new));
+        assertThat(usual.members("feed")).hasSize(1);
+        assertThat(usual.nodesBeside(usual.node("oms-1-a")))
+                .isEqualTo(without.nodes().size());
+        Layout remote = new Layout(LARGE).usualFeeds().hosts(List.of("a", "b", "c"));
+        assertThat(remote.toConfig(HOME).members("feed")).isEmpty();
+        assertThat(remote.feeds(2).toConfig(HOME).members("feed")).hasSize(2);
+    }
+
+    @Test
     void whatItMakesIsAValidFile() {
-        ClusterConfig config = new Layout(LARGE).replicas(5).omsGroups(2).toConfig(HOME);
+        ClusterConfig config =
+                new Layout(LARGE).feeds(2).replicas(5).omsGroups(2).toConfig(HOME);
 
         assertThat(ClusterFile.parse(ClusterFile.write(config, HOME), Cluster.fileIn(HOME)))
                 .isEqualTo(config);

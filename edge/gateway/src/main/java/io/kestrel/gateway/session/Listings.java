@@ -4,22 +4,30 @@ import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A loop's copy of one group's instruments. A listing changes only if it is retired and a new one takes its symbol. */
 public final class Listings {
-    private final OmsGroup group;
+    private final Source group;
     private final Map<String, Listed> bySymbol = new HashMap<>();
     private final Map<Integer, Listed> byId = new HashMap<>();
     private final Map<Integer, Asset> assetsById = new HashMap<>();
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
 
-    Listings(OmsGroup group) {
+    /** Asks an order-management group, and answers on the same loop. */
+    public interface Source {
+        void call(OmsCall call, Consumer<OmsReply> answer);
+    }
+
+    public Listings(Source group) {
         this.group = group;
     }
 
@@ -47,6 +55,13 @@ public final class Listings {
     public void learn(List<Asset> assets) {
         assets.forEach(asset -> assetsById.merge(
                 asset.id(), asset, (old, given) -> given.symbol().isEmpty() ? old : given));
+    }
+
+    /** The instruments in the copy that are not retired, by ID. */
+    public Stream<Listed> after(int id) {
+        return byId.values().stream()
+                .filter(listed -> listed.id() > id && !listed.retired())
+                .sorted(Comparator.comparingInt(Listed::id));
     }
 
     /** Whether a refresh could find another instrument for the symbol. */

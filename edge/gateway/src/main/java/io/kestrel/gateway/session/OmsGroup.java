@@ -26,7 +26,7 @@ final class OmsGroup {
     final Submitter submitter;
     final ReportFeed feed;
     final CatchUp catchUp;
-    final Listings listings = new Listings(this);
+    final Listings listings = new Listings(this::call);
     final Queries queries = new Queries(this);
 
     private final String name;

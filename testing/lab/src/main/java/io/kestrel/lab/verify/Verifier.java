@@ -75,7 +75,8 @@ public final class Verifier {
         status.nodes().stream()
                 .filter(node -> !node.isHealthy()
                         && !node.role().equals("serving")
-                        && !node.group().equals(NodeConfig.GATEWAY))
+                        && !node.group().equals(NodeConfig.GATEWAY)
+                        && !node.config().isFeed())
                 .forEach(node -> findings.accept("not checked: " + node.name() + " is " + node.role()));
         verifier.checkStates(status);
         new LedgerCheck(cluster, findings).check(status, verifier.checkStreams(status), verifier::isAtRest);
