@@ -60,6 +60,13 @@ def is_amended_to_its_fills(requests, execution):
     return cause.action == "amend" and cause.quantity <= execution.filled
 
 
+def late_outcomes(request, stamp):
+    """What else a request may get from an entry after its deadline. The matcher holds accepted ones to theirs."""
+    if not 0 < request.deadline_ms < stamp.time_ms or request.action == "cancel_all":
+        return set()
+    return {"not_open" if request.action in ("cancel", "reduce") else "expired"}
+
+
 def fill_price(execution):
     return execution.price + (-execution.beat if execution.buy else execution.beat)
 
@@ -271,8 +278,9 @@ class Checks:
                          sorted(report.body.request for report in numbered(trading.reports, Answer)),
                          [request.number for request in trading.requests])
             for request in trading.requests:
-                answer = self.answers[account, request.number].body
-                require(answer.outcome in self._outcomes(request), "a wrong answer", request, answer)
+                answer, stamp = (report := self.answers[account, request.number]).body, report.stamp
+                require(answer.outcome in self._outcomes(request) | late_outcomes(request, stamp),
+                        "a wrong answer", request, answer)
                 group = self.record.layout.group_of(request.instrument) if answer.outcome == "accepted" else 0
                 groups = range(self.record.layout.groups + 1) if request.instrument == EVERY else [group]
                 require(answer.group in groups, "an answer names the wrong matching group", request, answer)

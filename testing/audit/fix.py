@@ -16,7 +16,7 @@ BEGIN_SEQ_NO, CL_ORD_ID, CUM_QTY, END_SEQ_NO, EXEC_ID, EXEC_INST, LAST_PX, LAST_
 SEQ_NUM, MSG_TYPE, NEW_SEQ_NO, ORDER_QTY, ORD_TYPE, POSS_DUP, PRICE, SENDER = 34, 35, 36, 38, 40, 43, 44, 49
 SENDING_TIME, SIDE, SYMBOL, TARGET, TRANSACT_TIME, ENCRYPT_METHOD, HEART_BT_INT = 52, 54, 55, 56, 60, 98, 108
 TIME_IN_FORCE, TEST_REQ_ID, ORIG_SENDING_TIME, GAP_FILL, EXEC_TYPE, LEAVES_QTY = 59, 112, 122, 123, 150, 151
-TEXT, RESET, PASSWORD, CANCEL_ON_DISCONNECT = 58, 141, 554, 8013
+TEXT, RESET, PASSWORD, CANCEL_ON_DISCONNECT, DEADLINE_MS = 58, 141, 554, 8013, 8014
 TIFS = {"gtc": {TIME_IN_FORCE: 1}, "ioc": {TIME_IN_FORCE: 3}, "fok": {TIME_IN_FORCE: 4}, "post": {EXEC_INST: 6}}
 KINDS = {"0": "accepted", "8": "refused", "F": "fill", "4": "cancelled", "5": "amended"}
 TRAILER_BYTES = len(b"10=000\1")
@@ -111,7 +111,7 @@ class FixTrader(Trader):
     def _converse(self):
         self.connection = Link(self.random.choice(self.cluster.gateways["fix_port"]), self.cluster.authority)
         self.early.clear()
-        self._send(LOGON, {ENCRYPT_METHOD: 0, HEART_BT_INT: 1, PASSWORD: self.key})
+        self._send(LOGON, {ENCRYPT_METHOD: 0, HEART_BT_INT: 1, PASSWORD: self.key, DEADLINE_MS: 0})
         while not (logon := take_message(self.connection)):
             self.connection.transfer(0.1)
         self._on_message(logon)

@@ -92,6 +92,9 @@ class Matcher:
             self._enter(order, request.tif)
 
     def _enter(self, order, tif):
+        if 0 < self.request.deadline_ms < self.time_ms:
+            self._take_off(order, order.open)
+            return
         makers, lots, meets_own = [], 0, False
         for maker in self._crossing(order):
             meets_own = maker.account == order.account

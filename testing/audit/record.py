@@ -17,6 +17,7 @@ class Request(NamedTuple):
     price: int = 0
     quantity: int = 0
     target: int = 0
+    deadline_ms: int = 0
 
 
 class Answer(NamedTuple):

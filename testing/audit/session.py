@@ -84,7 +84,8 @@ class Session:
         key, rate = self.cluster.run("key", "trade", account).strip(), self.options.rate / len(ACCOUNTS)
         if PROTOCOLS.get(account) == "fix":
             return FixTrader(account, key, self.cluster, rate, self.options.seed)
-        return Trader(account, key, PROTOCOLS.get(account, "binary"), self.cluster, rate, self.options.seed)
+        return Trader(account, key, PROTOCOLS.get(account, "binary"), self.cluster, rate, self.options.seed,
+                      self.options.deadline_ms)
 
     def _list(self):
         in_parallel(lambda asset: self.cluster.run(

@@ -25,9 +25,10 @@ EXTREME = ({"buy": False, "price": 2**63 - 1}, {"buy": False, "price": 2**63 - 2
 
 
 class Trader(threading.Thread):
-    def __init__(self, account, key, protocol, cluster, rate, seed):
+    def __init__(self, account, key, protocol, cluster, rate, seed, deadline_ms=0):
         super().__init__(daemon=True)
         self.account, self.key, self.cluster, self.rate = account, key, cluster, rate
+        self.deadline_ms = deadline_ms
         self.random = random.Random(f"{seed}/{account}")
         self.record = Trading(protocol)
         self.orders = deque()  # Requests that the audit wants sent next, still without their numbers.
@@ -141,6 +142,8 @@ class Trader(threading.Thread):
             request = request._replace(**draw.choice(draw.choice((INVALID, EXTREME))))
         if action == "amend":
             request = request._replace(buy=False)  # An amend names no side.
+        if self.deadline_ms:
+            request = request._replace(deadline_ms=int(time.time() * 1000) + draw.randint(1, self.deadline_ms))
         return self._number(request)
 
     def _draw_order(self, action, instrument):

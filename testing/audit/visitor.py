@@ -56,6 +56,7 @@ class FixVisitor(Link):
         super().__init__(address, authority, HEARTBEAT_S)
         self.sent = 0
         self.call(fix.LOGON, {fix.ENCRYPT_METHOD: 0, fix.HEART_BT_INT: HEARTBEAT_S, fix.RESET: "Y", fix.PASSWORD: key,
+                              fix.DEADLINE_MS: 0,
                               **({fix.CANCEL_ON_DISCONNECT: "Y"} if cancel_on_disconnect else {})}, fix.LOGON)
 
     def call(self, kind, fields, reply):

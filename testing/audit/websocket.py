@@ -27,6 +27,8 @@ def encode_request(request):
         message["quantity"] = decimal(request.quantity, terms.lot)
     if request.action in ("cancel", "reduce", "replace", "amend"):
         message["target"] = request.target
+    if request.deadline_ms:
+        message["deadline_ms"] = request.deadline_ms
     return message
 
 

@@ -7,13 +7,14 @@ from links import HEARTBEAT_S, Closed, Link
 from record import Answer, Execution, Misnumbered, Stamp
 
 REQUESTS, REPORTS, LOGON, LOGGED_ON, QUERY, REPLY, CLOSED = 1, 2, 3, 4, 5, 6, 9
+DEADLINE_PREFIX = 14
 ACTIONS = ("new", "cancel", "reduce", "replace", "cancel_all", "amend")
 EXECUTIONS = {2: "fill", 3: "cancelled", 4: "reduced", 11: "amended"}
 TIFS = ("gtc", "ioc", "fok", "post")
 OUTCOMES = {**dict(enumerate((
     "accepted", "insufficient_funds", "unknown_instrument", "invalid_price", "invalid_quantity", "cancel_only",
     "halted", "account_stopped", "rate_limited", "too_many_orders", "overloaded", "too_old", "skips_ahead",
-    "other_content"))), 18: "invalid_tif"}
+    "other_content"))), 18: "invalid_tif", 19: "expired", 20: "not_open"}
 CAUSES = ("malformed", "not_allowed", "unknown_account", "revoked_key", "superseded", "ahead", "unavailable",
           "slow_reader", "silent")
 
@@ -57,7 +58,8 @@ def encode_request(request):
         rest = [request.quantity]
     if request.action in ("cancel", "reduce", "replace", "amend"):
         rest.append(request.target)
-    return encode(head, request.account, request.number, request.instrument, *rest)
+    prefix = (DEADLINE_PREFIX, request.deadline_ms) if request.deadline_ms else ()
+    return encode(*prefix, head, request.account, request.number, request.instrument, *rest)
 
 
 def signed(number):

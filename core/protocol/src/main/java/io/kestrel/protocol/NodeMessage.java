@@ -186,9 +186,17 @@ public sealed interface NodeMessage {
         public static final int WINDOW_BYTES = 512 << 10;
     }
 
-    /** The oldest unconfirmed batches, of this size in all, have been applied. */
+    /**
+     * The oldest unconfirmed batches, of this size in all, have been applied.
+     *
+     * @param timeMs the log's time of the last of them; zero under rules that know no deadlines
+     */
     @Tag(49)
-    record Submitted(int bytes) implements NodeMessage {}
+    record Submitted(int bytes, @Since(5) long timeMs) implements NodeMessage {
+        public Submitted(int bytes) {
+            this(bytes, 0);
+        }
+    }
 
     /** An operator's request to this very node, answered with an empty {@link Reply} or {@link Rejected}. */
     sealed interface Control extends NodeMessage {

@@ -17,6 +17,12 @@ public final class Request {
     /** In the place of the action: a prefix begins. Before their fifth rules, the machines take that for malformed. */
     public static final int PREFIX = 6;
 
+    /** How long an order lasts on its way, in the Java client and over FIX, unless the session says otherwise. */
+    public static final int DEFAULT_DEADLINE_MS = 5_000;
+
+    /** Later deadlines count as this one, to which differences between clocks can be added without overflow. */
+    public static final long LATEST_MS = 1L << 53;
+
     // The bits of a prefix's first byte.
     public static final int HAS_DEADLINE = 1 << 3;
     public static final int HAS_RATES = 1 << 7;
@@ -28,7 +34,7 @@ public final class Request {
     @Prefix(at = 2, bit = 7)
     public int takerRate;
 
-    /** The last Unix time at which it may still be carried out, or zero for any time. */
+    /** The last time at which it may be carried out, or zero for any. Beyond the gateway it is the Unix time of the log that it enters. */
     @Prefix(at = 3, bit = 3)
     public long deadlineMs;
 

@@ -33,6 +33,7 @@ public sealed interface TraderMessage {
      * @param takeOver whether this may oust another client; false once this client has been logged on
      * @param resume whether to send the reports after {@code lastReport}, rather than only new ones
      * @param streamId the latest stream ID that the trader was given along with them, or zero
+     * @param clockMs a reading of the steady clock that the trader's deadlines go by; zero if they go by the log's time
      */
     @Tag(3)
     record Logon(
@@ -43,10 +44,23 @@ public sealed interface TraderMessage {
             long lastReport,
             long streamId,
             boolean cancelOnDisconnect,
-            int heartbeatMs)
+            int heartbeatMs,
+            @Since(5) long clockMs)
             implements TraderMessage {
         public static final int MIN_HEARTBEAT_MS = 20;
         public static final int MAX_HEARTBEAT_MS = 300_000;
+
+        public Logon(
+                int version,
+                long token,
+                boolean takeOver,
+                boolean resume,
+                long lastReport,
+                long streamId,
+                boolean cancelOnDisconnect,
+                int heartbeatMs) {
+            this(version, token, takeOver, resume, lastReport, streamId, cancelOnDisconnect, heartbeatMs, 0);
+        }
 
         /** Names one connection: a client's random 40 bits, then its count of attempts, from 1. */
         public static long token(long client, long attempt) {
@@ -68,9 +82,18 @@ public sealed interface TraderMessage {
      * The account's last request and report numbers at the moment that its older connections were fenced.
      *
      * @param streamId where the trader's reports will be resumed from
+     * @param takesDeadlines whether the gateway can read a deadline and a {@link Clock}
      */
     @Tag(4)
-    record LoggedOn(long lastRequest, long lastReport, long streamId) implements TraderMessage {}
+    record LoggedOn(
+            long lastRequest,
+            long lastReport,
+            long streamId,
+            @Since(5) boolean takesDeadlines) implements TraderMessage {
+        public LoggedOn(long lastRequest, long lastReport, long streamId) {
+            this(lastRequest, lastReport, streamId, true);
+        }
+    }
 
     /** A trader may ask for instruments, and for its own balances and orders. */
     @Tag(5)
@@ -105,4 +128,8 @@ public sealed interface TraderMessage {
     /** Asks a gateway for a sign of life. One that has stopped reading this trader gives one unasked, four times a second. */
     @Tag(10)
     record Probe() implements TraderMessage {}
+
+    /** A later reading of the logon's clock, so that drift does not loosen the trader's deadlines. */
+    @Tag(11)
+    record Clock(long clockMs) implements TraderMessage {}
 }

@@ -114,7 +114,7 @@ final class Interpreter {
             throw new NoOtherCase(command);
         }
         Inlet changed = inlets.get(stream);
-        return new Applied(index, refusal, reply, changed == null ? null : changed.state(), ends);
+        return new Applied(index, timeMs, refusal, reply, changed == null ? null : changed.state(), ends);
     }
 
     int inletCount() {

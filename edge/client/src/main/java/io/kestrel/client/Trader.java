@@ -56,7 +56,7 @@ public final class Trader implements AutoCloseable {
         }
     }
 
-    private record Unsent(Request request, CompletableFuture<Answer> answer) {}
+    private record Unsent(Request request, long sinceNs, CompletableFuture<Answer> answer) {}
 
     private final EventLoop loop;
 
@@ -264,14 +264,15 @@ public final class Trader implements AutoCloseable {
                     new KestrelException("too many requests are unanswered; this one was not sent"));
         }
         CompletableFuture<Answer> answer = newFuture();
-        loop.execute(() -> unsent.add(new Unsent(request, answer)));
+        Unsent waiting = new Unsent(request, loop.nanoTime(), answer);
+        loop.execute(() -> unsent.add(waiting));
 
         return answer;
     }
 
     private void sendUnsent() {
         for (Unsent next = unsent.peek(); next != null; next = unsent.peek()) {
-            long number = session.send(next.request());
+            long number = session.send(next.request(), next.sinceNs());
             if (number == TraderSession.NOT_SENT) {
                 return;
             }

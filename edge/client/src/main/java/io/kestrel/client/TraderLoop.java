@@ -31,11 +31,13 @@ public final class TraderLoop {
     private final ArrayDeque<TraderSession> lost = new ArrayDeque<>();
     private final ArrayDeque<TraderSession> unflushed = new ArrayDeque<>();
     private final Map<Address, MutableLong> framesByGateway = new HashMap<>();
+    private final long originNs;
     private long polledNs;
 
     public TraderLoop(Platform platform) {
         this.platform = platform;
-        this.polledNs = platform.nanoTime();
+        this.originNs = platform.nanoTime();
+        this.polledNs = originNs;
     }
 
     /** Starts connecting as the account that a trade key names. Accounts spread themselves over the gateways. */
@@ -60,6 +62,11 @@ public final class TraderLoop {
             session.flush();
         }
         return more || !lost.isEmpty();
+    }
+
+    /** The steady clock that deadlines go by. It starts at 1, since small numbers take few bytes and zero means none. */
+    long clockMsAt(long nanoTime) {
+        return 1 + Math.max(0, nanoTime - originNs) / 1_000_000;
     }
 
     /** Counts what all of this loop's connections have had from one gateway. */

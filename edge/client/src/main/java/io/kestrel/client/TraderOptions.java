@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import java.util.Optional;
 
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param maxUnanswered how many requests may be without an answer
  * @param retakes whether a reconnect that is refused as superseded, as after a restore, takes the account over again. Only for an
  *     account that no other program uses
+ * @param deadlineMs how long after it was given to the client an order may still be carried out; zero for any time
  */
 public record TraderOptions(
         Optional<ReportCursor> resumeAfter,
@@ -21,8 +23,10 @@ public record TraderOptions(
         boolean cancelOnDisconnect,
         int heartbeatMs,
         int maxUnanswered,
-        boolean retakes) {
-    public static final TraderOptions DEFAULT = new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16, false);
+        boolean retakes,
+        int deadlineMs) {
+    public static final TraderOptions DEFAULT =
+            new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16, false, Request.DEFAULT_DEADLINE_MS);
 
     public TraderOptions {
         if (heartbeatMs < TraderMessage.Logon.MIN_HEARTBEAT_MS || heartbeatMs > TraderMessage.Logon.MAX_HEARTBEAT_MS) {
@@ -32,30 +36,47 @@ public record TraderOptions(
             throw new IllegalArgumentException("firstRequest must be at least 0 and maxUnanswered from 1 to 2^24, not "
                     + firstRequest + " and " + maxUnanswered);
         }
+        if (deadlineMs < 0) {
+            throw new IllegalArgumentException("deadlineMs must be at least 0, not " + deadlineMs);
+        }
     }
 
     public TraderOptions withResumeAfter(ReportCursor cursor) {
         return new TraderOptions(
-                Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes);
+                Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs);
     }
 
     public TraderOptions withFirstRequest(long number) {
-        return new TraderOptions(resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes);
+        return new TraderOptions(
+                resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs);
     }
 
     public TraderOptions withCancelOnDisconnect() {
-        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered, retakes);
+        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered, retakes, deadlineMs);
     }
 
     public TraderOptions withRetaking() {
-        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, true);
+        return new TraderOptions(
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, true, deadlineMs);
     }
 
     public TraderOptions withHeartbeatMs(int intervalMs) {
-        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered, retakes);
+        return new TraderOptions(
+                resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered, retakes, deadlineMs);
     }
 
     public TraderOptions withMaxUnanswered(int requests) {
-        return new TraderOptions(resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests, retakes);
+        return new TraderOptions(
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests, retakes, deadlineMs);
+    }
+
+    public TraderOptions withDeadlineMs(int millis) {
+        return new TraderOptions(
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, millis);
+    }
+
+    /** Requests wait however long it takes. */
+    public TraderOptions withoutDeadline() {
+        return withDeadlineMs(0);
     }
 }

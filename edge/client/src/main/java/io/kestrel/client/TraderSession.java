@@ -37,6 +37,7 @@ public final class TraderSession {
 
     private static final int MAX_QUERIES = 1_024;
     private static final int FRAME_BYTES = TraderMessage.MAX_FRAME_BYTES - Writer.MAX_MESSAGE_BYTES;
+    private static final long TELL_CLOCK_NS = 30_000_000_000L;
     private static final long FIRST_RETRY_NS = 10_000_000;
     private static final long LAST_RETRY_NS = 1_000_000_000;
     private static final long LEAST_HANDSHAKE_NS = 1_000_000_000;
@@ -65,6 +66,10 @@ public final class TraderSession {
     private boolean loggedOn;
     private boolean ended;
     private boolean flushDue;
+    /** Whether there are any, and this connection's gateway can read them. */
+    private boolean sendsDeadlines;
+
+    private long toldClockNs;
 
     private long lastReport;
     private long streamId;
@@ -124,17 +129,22 @@ public final class TraderSession {
     }
 
     /**
-     * Copies a request, whose account and number are ignored, and sends it in this cycle or once reconnected.
+     * Copies a request, whose account, number and deadline are ignored, gives it the session's deadline, and sends it in this cycle or once reconnected.
      *
      * @return its number, or {@link #NOT_SENT} before the first logon, after the end, and while
      *     {@link TraderOptions#maxUnanswered} is reached
      */
     public long send(Request request) {
+        return send(request, options.deadlineMs() == 0 ? 0 : loop.platform.nanoTime());
+    }
+
+    /** The same for a request whose time has been running since an earlier reading of the loop's clock. */
+    long send(Request request, long sinceNs) {
         if (!started || ended || unanswered.count() >= options.maxUnanswered()) {
             return NOT_SENT;
         }
         flushSoon();
-        return unanswered.add(request);
+        return unanswered.add(request, options.deadlineMs() == 0 ? 0 : loop.clockMsAt(sinceNs) + options.deadlineMs());
     }
 
     /** Asks for instruments or this account's balances or orders. The answer may be {@link OmsReply.Failed}. */
@@ -184,6 +194,7 @@ public final class TraderSession {
     }
 
     void onOpen(GatewayConnection opened) {
+        toldClockNs = loop.platform.nanoTime();
         opened.send(new TraderMessage.Logon(
                 TraderMessage.VERSION,
                 TraderMessage.Logon.token(client, attempts),
@@ -192,7 +203,8 @@ public final class TraderSession {
                 lastReport,
                 streamId,
                 options.cancelOnDisconnect(),
-                options.heartbeatMs()));
+                options.heartbeatMs(),
+                options.deadlineMs() == 0 ? 0 : loop.clockMsAt(toldClockNs)));
     }
 
     /** Tries each other gateway at once, and then backs off. */
@@ -251,6 +263,10 @@ public final class TraderSession {
         if (to == null || !loggedOn) {
             return;
         }
+        if (sendsDeadlines && loop.platform.nanoTime() - toldClockNs >= TELL_CLOCK_NS) {
+            toldClockNs = loop.platform.nanoTime();
+            to.send(new TraderMessage.Clock(loop.clockMsAt(toldClockNs)));
+        }
         loop.request.account = account;
         nextToSend = unanswered.firstFrom(nextToSend);
         while (nextToSend < unanswered.next()) {
@@ -260,7 +276,9 @@ public final class TraderSession {
                     nextToSend = unanswered.firstFrom(nextToSend + 1)) {
                 boolean answerIsComing = nextToSend > inheritedRequest && nextToSend <= appliedRequest;
                 if (!answerIsComing) {
-                    unanswered.get(nextToSend, loop.request).write(frame);
+                    Request request = unanswered.get(nextToSend, loop.request);
+                    request.deadlineMs = sendsDeadlines ? request.deadlineMs : 0;
+                    request.write(frame);
                 }
             }
             to.sendRequests(frame);
@@ -287,6 +305,7 @@ public final class TraderSession {
             return;
         }
         loggedOn = true;
+        sendsDeadlines = options.deadlineMs() != 0 && logon.takesDeadlines();
         takesOver = false;
         failures = 0;
         slowHandshakes = 0;

@@ -58,11 +58,14 @@ final class Unanswered {
     }
 
     /** Keeps a request under the next number, and returns that. */
-    long add(Request request) {
+    long add(Request request, long deadlineMs) {
         if ((next - oldest) * WORDS == ring.length) {
             makeRoom();
         }
+        long given = request.deadlineMs;
+        request.deadlineMs = deadlineMs;
         RequestContent.pack(request, ring, slot(next, ring));
+        request.deadlineMs = given;
         count++;
         return next++;
     }

@@ -19,7 +19,7 @@ class UnansweredTest {
         Request request = new Request();
         for (int i = 0; i < 100_000; i++) {
             request.price = unanswered.next();
-            long number = unanswered.add(request);
+            long number = unanswered.add(request, 0);
             waiting.add(number);
             if (random.nextInt(100) > 0) {
                 long answered = random.nextInt(300) == 0 ? waiting.first() : number;

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
@@ -60,6 +61,7 @@ final class Conversation extends ApplicationAdapter {
 
     private final Map<Long, OmsReply.Order> snapshot = new TreeMap<>();
     private @Nullable Engine engine;
+    private LongUnaryOperator deadlineByAge = ageMs -> 0;
     private long probedIndex;
     private long probedNs;
     private int credit;
@@ -93,6 +95,11 @@ final class Conversation extends ApplicationAdapter {
     void start(Engine started, long nowNs) {
         engine = started;
         probedNs = restored && !arrival.resets() ? nowNs - PROBE_NS : nowNs;
+    }
+
+    /** From a message's age, the function gives its deadline in the log's time, or zero for none. */
+    void setDeadlines(LongUnaryOperator byAgeMs) {
+        deadlineByAge = byAgeMs;
     }
 
     Engine engine() {
@@ -276,6 +283,7 @@ final class Conversation extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        entry.setDeadline(deadlineByAge.applyAsLong(engine().ageMs(message.getHeader())));
         entry.onMessage(message);
     }
 

@@ -52,6 +52,9 @@ final class Engine {
     /** The library queues, without a limit, messages that come before their turn. */
     private static final int QUEUED_SEQUENCES = 16;
 
+    /** Ticks come five times as often, unless the gateway itself has stood still. */
+    private static final long STALL_MS = 1_000;
+
     private final Session session;
     private final String logon;
     private final SessionClock clock;
@@ -124,6 +127,9 @@ final class Engine {
 
     void receive(String text) {
         receivedMs = clock.steadyMs();
+        if (receivedMs - tickedMs > STALL_MS) {
+            countWait(receivedMs, true);
+        }
         try {
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
@@ -194,8 +200,7 @@ final class Engine {
     /** Sends heartbeats, and gives up on a silent trader. One whose {@code messagesWait} for their turn is not silent. */
     void tick(boolean messagesWait) {
         long nowMs = clock.steadyMs();
-        waitedMs += messagesWait ? nowMs - tickedMs : 0;
-        tickedMs = nowMs;
+        countWait(nowMs, messagesWait || nowMs - tickedMs > STALL_MS);
         if (messagesWait && nowMs - receivedMs >= intervalMs) {
             // The library cannot be told so, and sends no heartbeat once it has given up.
             if (session.isLoggedOn() && nowMs - beatMs >= intervalMs) {
@@ -209,6 +214,23 @@ final class Engine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void countWait(long nowMs, boolean mayHaveWaited) {
+        waitedMs += mayHaveWaited ? nowMs - tickedMs : 0;
+        tickedMs = nowMs;
+    }
+
+    /**
+     * How long ago the message that is being received was first sent. No two clocks are compared: it is what the message has waited
+     * for this gateway, and for a resend the time between its two sendings.
+     */
+    long ageMs(Message.Header header) throws FieldNotFound {
+        if (!header.isSetField(OrigSendingTime.FIELD)) {
+            return waitedMs;
+        }
+        long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
+        return waitedMs + Math.max(0, sentMs - epochMs(header.getUtcTimeStamp(OrigSendingTime.FIELD)));
     }
 
     void close() {

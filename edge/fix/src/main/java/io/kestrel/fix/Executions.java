@@ -93,7 +93,8 @@ record Executions(Tickets tickets, Replies replies) {
     private Message refuse(Ticket ticket, Report report) {
         Outcome outcome = report.outcome;
         if (ticket.request.hasTarget()) {
-            return reject(ticket, report, CxlRejReason.OTHER, outcome.label());
+            int reason = outcome == Outcome.NOT_OPEN ? CxlRejReason.TOO_LATE_TO_CANCEL : CxlRejReason.OTHER;
+            return reject(ticket, report, reason, outcome.label());
         }
         ticket.end(OrdStatus.REJECTED);
         tickets.put(ticket);
@@ -233,6 +234,7 @@ record Executions(Tickets tickets, Replies replies) {
         return switch (outcome) {
             case HALTED, CANCEL_ONLY -> OrdRejReason.EXCHANGE_CLOSED;
             case INSUFFICIENT_FUNDS, RATE_LIMITED, TOO_MANY_ORDERS -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
+            case EXPIRED -> OrdRejReason.STALE_ORDER;
             case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
             case INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
             default -> OrdRejReason.OTHER;

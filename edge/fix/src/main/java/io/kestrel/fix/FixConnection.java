@@ -15,6 +15,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -38,6 +39,9 @@ import quickfix.field.Text;
 final class FixConnection extends TextConnection<String> implements Notebook.Keeper {
     /** A logon's user-defined field that asks for cancel-on-disconnect with {@code Y}. */
     static final int CANCEL_ON_DISCONNECT = 8013;
+
+    /** Another, with the milliseconds that an order may take to reach its book, or 0 for any time. */
+    static final int DEADLINE_MS = 8014;
 
     private static final long TICK_NS = 200_000_000;
     /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
@@ -82,6 +86,9 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         String heartbeatS = Engine.field(message, HeartBtInt.FIELD);
         if (!heartbeatS.matches("0*[1-9][0-9]{0,2}")) {
             throw new MalformedException("HeartBtInt must be from 1 to 300");
+        }
+        if (!Engine.field(message, DEADLINE_MS).matches("[0-9]{0,9}")) {
+            throw new MalformedException("field " + DEADLINE_MS + " must be from 0 to 999999999 ms");
         }
         logOn(
                 Engine.field(message, Password.FIELD),
@@ -144,6 +151,11 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
             return;
         }
         loaded.start(engine, server.loop().nanoTime());
+        String asked = Engine.field(logon, DEADLINE_MS);
+        long deadlineMs = asked.isEmpty() ? Request.DEFAULT_DEADLINE_MS : Long.parseLong(asked);
+        if (deadlineMs != 0) {
+            loaded.setDeadlines(ageMs -> session().deadlineIn(deadlineMs - ageMs));
+        }
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
         session().sendReportsAfter(loaded.store.reports());

@@ -41,6 +41,7 @@ final class OrderEntry {
     private final Consumer<Request> requests;
     private final Consumer<Message> answers;
     private long lastRequest;
+    private long deadlineMs;
 
     OrderEntry(
             Tickets tickets,
@@ -59,6 +60,11 @@ final class OrderEntry {
 
     long lastRequest() {
         return lastRequest;
+    }
+
+    /** For the next message's request, in the log's time. */
+    void setDeadline(long timeMs) {
+        deadlineMs = timeMs;
     }
 
     void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
@@ -317,6 +323,7 @@ final class OrderEntry {
         Request request = new Request();
         request.account = replies.account();
         request.action = action;
+        request.deadlineMs = deadlineMs;
         Ticket ticket = new Ticket(request, message.getString(ClOrdID.FIELD));
         ticket.generation = replies.generation();
         ticket.account = message.getOptionalString(Account.FIELD).orElse("");

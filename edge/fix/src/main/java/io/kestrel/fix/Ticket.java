@@ -167,7 +167,12 @@ final class Ticket {
 
     DirectBuffer encode() {
         Writer out = new Writer(96);
+        // A gateway of 0.4.0 cannot read a prefix, but passes over what follows the fields that it knows.
+        long deadlineMs = request.deadlineMs;
+        request.deadlineMs = 0;
         request.write(out);
+        request.deadlineMs = deadlineMs;
+        boolean mayBeEntered = deadlineMs != 0 && !accepted && !done;
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
         out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0) | (bareId ? 0 : 16))
@@ -179,8 +184,11 @@ final class Ticket {
             TEXT.write(carriedCost.toString(), out);
         }
         TEXT.write(account, out).varint(generation).varint(sequence);
-        if (!targetClOrdId.isEmpty()) {
+        if (!targetClOrdId.isEmpty() || mayBeEntered) {
             TEXT.write(targetClOrdId, out);
+        }
+        if (mayBeEntered) {
+            out.varint(deadlineMs);
         }
         return out.view();
     }
@@ -213,6 +221,7 @@ final class Ticket {
             ticket.generation = in.count();
             ticket.sequence = in.addedVarint();
             ticket.targetClOrdId = in.remaining() > 0 ? TEXT.read(in) : "";
+            ticket.request.deadlineMs = in.addedVarint();
         }
         return ticket;
     }

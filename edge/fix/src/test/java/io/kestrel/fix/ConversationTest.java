@@ -8,6 +8,9 @@ import io.kestrel.gateway.session.Point;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +198,25 @@ class ConversationTest {
         firm.logOn(RESET).buy("11=a").read("");
         assertAre(firm.logOn("").read("8"));
         assertThat(firm.submitted).hasSize(1);
+    }
+
+    @Test
+    void aRequestKeepsItsDeadlineThroughAReconnectAndAResend() throws Exception {
+        firm.logOn(RESET).conversation().setDeadlines(ageMs -> 1_000_000 - ageMs);
+        LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
+        DateTimeFormatter format = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS");
+        firm.buy("11=a")
+                .buy("11=b 43=Y 52=" + format.format(now) + " 122=" + format.format(now.minusSeconds(7)))
+                .read("");
+
+        firm.logOn("").read("");
+
+        assertThat(firm.submitted)
+                .map(request -> request.deadlineMs)
+                .hasSize(2)
+                .satisfiesExactly(
+                        first -> assertThat(first).isBetween(999_000L, 1_000_000L),
+                        resent -> assertThat(resent).isBetween(992_000L, 993_000L));
     }
 
     @ParameterizedTest

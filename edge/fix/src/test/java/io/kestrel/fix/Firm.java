@@ -140,8 +140,10 @@ final class Firm implements AutoCloseable {
     private String message(String type, String fields) {
         Message message = Engine.sessionMessage(type, TO_FIRM, nextSequence++);
         fields(fields)
-                .forEach(
-                        (tag, value) -> (tag == 97 || tag == 52 ? message.getHeader() : message).setString(tag, value));
+                .forEach((tag, value) -> (tag == 97 || tag == 52 || tag == 43 || tag == 122
+                                ? message.getHeader()
+                                : message)
+                        .setString(tag, value));
         if ("DFGq".contains(type)) {
             message.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
         }

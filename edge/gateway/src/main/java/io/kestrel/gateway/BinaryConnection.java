@@ -40,6 +40,7 @@ final class BinaryConnection implements TraderPort {
     private final Timers.Deadline logonDeadline;
     private @Nullable Session session;
     private @Nullable Pulse pulse;
+    private boolean hasClock;
     private boolean paused;
     private boolean reassuring;
     private boolean lastWasLate;
@@ -87,7 +88,8 @@ final class BinaryConnection implements TraderPort {
 
     @Override
     public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
-        send(loggedOn);
+        // Only a trader who has named a clock needs to hear of deadlines.
+        send(TraderMessage.CODEC.write(loggedOn, scratch.out.clear(), hasClock ? Integer.MAX_VALUE : 1));
         requireNonNull(session).sendReportsAfter(asked);
     }
 
@@ -158,6 +160,7 @@ final class BinaryConnection implements TraderPort {
             throw new MalformedException("the first frame must be a logon");
         }
         logon.requireSupported();
+        hasClock = logon.clockMs() != 0;
         logonDeadline.cancel();
         Session started = sessions.logOn(link.identity(), logon, this, openedNs);
         session = started;
@@ -177,10 +180,10 @@ final class BinaryConnection implements TraderPort {
                 as.onWaste();
             }
             while (in.remaining() > 0) {
-                if (scratch.request.read(in).prefixBits() != 0) {
-                    throw new MalformedException("a trader's request has no prefix");
+                if (scratch.request.read(in).makerRate != 0 || scratch.request.takerRate != 0) {
+                    throw new MalformedException("only order management may set a request's rates");
                 }
-                as.submit(scratch.request);
+                as.submitByOwnClock(scratch.request);
             }
             return;
         }
@@ -190,8 +193,11 @@ final class BinaryConnection implements TraderPort {
         } else if (message instanceof TraderMessage.Probe) {
             beat(as);
             as.onWaste();
+        } else if (message instanceof TraderMessage.Clock reading) {
+            as.onClock(reading.clockMs());
+            as.onWaste();
         } else {
-            throw new MalformedException("after its logon a trader sends only requests, queries and probes");
+            throw new MalformedException("after its logon a trader sends only requests, queries, probes and its clock");
         }
     }
 

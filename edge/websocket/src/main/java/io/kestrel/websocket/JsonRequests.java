@@ -41,7 +41,13 @@ final class JsonRequests {
                 fields.number("last_report", 0, Long.MAX_VALUE, 0),
                 fields.number("stream_id", 0, Long.MAX_VALUE, 0),
                 fields.flag("cancel_on_disconnect", false),
-                (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS));
+                (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS),
+                time(fields, "clock_ms"));
+    }
+
+    /** A time on the trader's clock, or zero if the message has none. */
+    static long time(Fields fields, String name) {
+        return fields.number(name, 1, Request.LATEST_MS, 0);
     }
 
     /**
@@ -55,6 +61,7 @@ final class JsonRequests {
         request.account = account;
         request.action = action;
         request.number = fields.number("request", 1, Long.MAX_VALUE);
+        request.deadlineMs = time(fields, "deadline_ms");
         // To a cancel_all, zero means every instrument.
         request.instrument = action == Action.CANCEL_ALL && !everywhere && listed.id() == 0 ? UNLISTED : listed.id();
         if (request.entersOrder()) {

@@ -140,11 +140,15 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
             Request request = JsonRequests.request(
                     action, message, session().account(), session().listings());
             message.requireNoMore();
-            session().submit(request);
+            session().submitByOwnClock(request);
         } else if (type.equals("subscribe") || type.equals("unsubscribe")) {
             onSubscription(type, message);
         } else if (type.equals("heartbeat")) {
+            long clockMs = JsonRequests.time(message, "clock_ms");
             message.requireNoMore();
+            if (clockMs != 0) {
+                session().onClock(clockMs);
+            }
             session().onWaste();
         } else {
             OmsCall.Query query = JsonRequests.query(type, message, session().account());

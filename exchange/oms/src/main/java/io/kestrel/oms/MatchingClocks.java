@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 
 /**
@@ -9,9 +10,6 @@ import io.kestrel.state.LongArray;
  * so it stays at zero between healthy clocks, however long a request or a receipt takes.
  */
 final class MatchingClocks {
-    /** Later deadlines are as good as none, and adding to them could overflow. */
-    private static final long LATEST_MS = 1L << 55;
-
     private final SentRequests sent;
 
     // By matching group.
@@ -29,7 +27,7 @@ final class MatchingClocks {
     }
 
     long translate(int group, long deadlineMs) {
-        return Math.max(1, Math.min(deadlineMs, LATEST_MS) + aheadMs.get(group));
+        return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + aheadMs.get(group));
     }
 
     /** Call it before the receipt's requests are answered. */

@@ -59,7 +59,7 @@ final class AccessCluster implements AutoCloseable {
     }
 
     Trader trader(int account) {
-        return trader(account, TraderOptions.DEFAULT, new TraderListener() {});
+        return trader(account, TraderOptions.DEFAULT.withoutDeadline(), new TraderListener() {});
     }
 
     Trader trader(int account, TraderOptions options, TraderListener listener) {

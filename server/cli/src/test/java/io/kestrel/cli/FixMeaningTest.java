@@ -195,6 +195,17 @@ class FixMeaningTest extends SharedVenue {
     }
 
     @Test
+    void anOrderThatWasFirstSentBeforeItsDeadlineIsStale() throws Exception {
+        try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 18, "8014=30000")) {
+            fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1 59=3");
+            fix.expect("150=0");
+            fix.skipTo("151=0");
+            fix.send("D", "43=Y 122=20200101-00:00:00.000 11=b 55=I1 54=1 40=2 44=1 38=1");
+            fix.expect("150=8 103=8 58=expired");
+        }
+    }
+
+    @Test
     void aLogonThatOnlyLooksLeavesCancelOnDisconnectArmed() throws Exception {
         try (var fix = PhiladelphiaInitiator.afresh(venue.cluster, 7, "8013=Y")) {
             fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1");

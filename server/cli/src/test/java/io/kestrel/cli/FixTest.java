@@ -290,7 +290,7 @@ class FixTest extends SharedVenue {
 
     @Test
     void ordersAreCancelledOnDisconnectIfTheLogonAsks() throws Exception {
-        try (StockInitiator fix = logOn(11, "LogonTag1=8013=Y")) {
+        try (StockInitiator fix = logOn(11, "LogonTag2=8013=Y")) {
             fix.send("D", "11=a 55=I1 54=1 40=2 44=1 38=1");
             fix.expect("150=0");
         }

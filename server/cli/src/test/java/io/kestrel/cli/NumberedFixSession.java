@@ -34,7 +34,7 @@ final class NumberedFixSession implements AutoCloseable {
         this.in = new BufferedInputStream(socket.getInputStream());
         this.nextSent = nextSent;
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
-        send("A", "98=0 108=120 554=" + Keys.format(cluster.tradeKey(account)));
+        send("A", "98=0 108=120 8014=0 554=" + Keys.format(cluster.tradeKey(account)));
     }
 
     int nextSent() {

@@ -70,7 +70,7 @@ final class PhiladelphiaInitiator implements FIXConnectionStatusListener, AutoCl
     }
 
     Map<Integer, String> logOn(String fields) throws IOException {
-        send("A", "98=0 108=300 554=" + password + " " + fields);
+        send("A", "98=0 108=300 554=" + password + (fields.contains("8014=") ? " " : " 8014=0 ") + fields);
         return expect("35=A");
     }
 

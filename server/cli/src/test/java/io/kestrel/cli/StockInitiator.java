@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -53,7 +54,8 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
                 "NonStopSession=Y",
                 "HeartBtInt=5",
                 "ReconnectInterval=1",
-                "LogonTag=554=" + Keys.format(key)));
+                "LogonTag=554=" + Keys.format(key),
+                "LogonTag1=8014=0"));
         for (int i = 0; i < 2; i++) {
             NodeConfig gateway = cluster.config().node("gateway-" + (i + 1));
             lines.add("SocketConnectHost" + (i == 0 ? "" : i) + "="
@@ -144,6 +146,7 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
         return Arrays.stream(fields.split(" "))
                 .filter(field -> !field.isEmpty())
                 .map(field -> field.split("=", 2))
-                .collect(Collectors.toMap(pair -> Integer.parseInt(pair[0]), pair -> pair[1]));
+                .collect(Collectors.toMap(
+                        pair -> Integer.parseInt(pair[0]), pair -> pair[1], (first, last) -> last, LinkedHashMap::new));
     }
 }

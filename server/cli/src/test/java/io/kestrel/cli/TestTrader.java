@@ -22,7 +22,11 @@ final class TestTrader implements AutoCloseable {
     TestTrader(Cluster cluster, Key key) {
         List<Address> gateways = cluster.config().gatewayAddresses();
         trader = Trader.connect(
-                gateways, key, cluster.secrets().clientTls(), TraderOptions.DEFAULT, new TraderListener() {
+                gateways,
+                key,
+                cluster.secrets().clientTls(),
+                TraderOptions.DEFAULT.withoutDeadline(),
+                new TraderListener() {
                     @Override
                     public void onEnded(CloseCause cause, String detail) {
                         ended.complete(cause);

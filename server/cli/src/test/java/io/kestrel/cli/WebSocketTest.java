@@ -84,6 +84,20 @@ class WebSocketTest extends SharedVenue {
     }
 
     @Test
+    void aDeadlineGoesByTheClockThatTheTraderNames() throws Exception {
+        try (JsonTrader json = logOn(12, 1, ",'clock_ms':1000000")) {
+            String order = "{'type':'new','symbol':'I1','side':'buy','price':'1','quantity':'1','request':";
+            json.send(order + "1,'deadline_ms':1600000}").expect("{'type':'accepted'}");
+            json.send(order + "2,'deadline_ms':400000}").expect("{'type':'refused','outcome':'expired'}");
+            json.send("{'type':'heartbeat','clock_ms':9000000}");
+            json.send(order + "3,'deadline_ms':1600000}").expect("{'type':'refused','outcome':'expired'}");
+            json.send("{'type':'cancel','request':4,'symbol':'I1','target':1,'deadline_ms':1}")
+                    .expect("{'type':'accepted'}");
+            json.expect("{'type':'cancelled','request':1}");
+        }
+    }
+
+    @Test
     void aCancelAllWithoutASymbolTakesEveryInstrumentAndAMisspeltOneNone() throws Exception {
         try (JsonTrader json = logOn(10, 1, "")) {
             json.send(order(1, "I1", "1")).expect("{'type':'accepted'}");

@@ -126,7 +126,7 @@ final class Batches {
     private void onApplied(List<Part> proposed, Applied applied) {
         for (Part part : proposed) {
             part.gateway.onAnswered(part.bytes);
-            confirmations.onSubmitted(part.gateway, part.bytes);
+            confirmations.onSubmitted(part.gateway, part.bytes, valve.takesDeadlines() ? applied.timeMs() : 0);
         }
         for (Applied.End end : applied.ends()) {
             if (end.stream().startsWith("orders-")) {

@@ -17,14 +17,17 @@ final class Confirmations {
     private static final class Owed {
         final Map<String, NodeMessage.Tail> tails = new LinkedHashMap<>();
         int submittedBytes;
+        long timeMs;
     }
 
     Confirmations(long nowNs) {
         nextNs = nowNs;
     }
 
-    void onSubmitted(Session session, int bytes) {
-        owedTo(session).submittedBytes += bytes;
+    void onSubmitted(Session session, int bytes, long timeMs) {
+        Owed due = owedTo(session);
+        due.submittedBytes += bytes;
+        due.timeMs = timeMs;
     }
 
     void onAppended(Session session, NodeMessage.Tail tail) {
@@ -49,7 +52,7 @@ final class Confirmations {
 
     private static void send(Session session, Owed owed) {
         if (owed.submittedBytes > 0) {
-            session.send(new NodeMessage.Submitted(owed.submittedBytes));
+            session.send(new NodeMessage.Submitted(owed.submittedBytes, owed.timeMs));
         }
         owed.tails.values().forEach(session::send);
     }

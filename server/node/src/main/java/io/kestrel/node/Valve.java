@@ -48,6 +48,7 @@ final class Valve {
     private long heldUntilNs;
     private List<Integer> matchingGroups = List.of();
     private boolean backlogged;
+    private boolean takesDeadlines;
 
     /** The bytes of batches that may still pass. It runs down only while the group's disks are full. */
     private long roomBytes = Long.MAX_VALUE;
@@ -84,6 +85,11 @@ final class Valve {
                 && !replica.isLogFull();
     }
 
+    /** Whether the rules in force let a request have one. */
+    boolean takesDeadlines() {
+        return takesDeadlines;
+    }
+
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     private boolean isBacklogged(OmsMachine oms) {
         for (int i = 0; i < matchingGroups.size(); i++) {
@@ -100,7 +106,9 @@ final class Valve {
             return;
         }
         backlogged = isBacklogged(oms);
+        takesDeadlines = takesDeadlines || oms.rules().started() >= 5;
         if (term != replica.term()) {
+            takesDeadlines = oms.rules().started() >= 5;
             term = replica.term();
             ledNs = nowNs;
             lastKnown.clear();

@@ -34,7 +34,9 @@ final class PracticeTraders implements DutyCycle, TraderListener {
         this.platform = platform;
         loop = new TraderLoop(platform);
         for (int i = 0; i < ACCOUNTS; i++) {
-            sessions[i] = loop.open(List.of(gateway), keys.apply(i + 1), TraderOptions.DEFAULT, this);
+            // Requests come with and without deadlines. None may expire, however slowly the practice goes.
+            TraderOptions options = TraderOptions.DEFAULT.withDeadlineMs(i % 2 == 0 ? 0 : Integer.MAX_VALUE);
+            sessions[i] = loop.open(List.of(gateway), keys.apply(i + 1), options, this);
         }
     }
 

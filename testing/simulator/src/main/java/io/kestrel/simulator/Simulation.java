@@ -20,6 +20,9 @@ public final class Simulation {
     /** The seeds up to here neither halt nor lose a group, so that they trade throughout. */
     static final long LAST_PLAIN_SEED = 2_048;
 
+    /** Beyond this, most traders give their requests deadlines, some of which any fault outlasts. */
+    static final long LAST_PATIENT_SEED = 4_096;
+
     private static final int MOST_UNANSWERED = 200;
 
     /**
@@ -59,6 +62,9 @@ public final class Simulation {
         boolean losesGroup = seed > LAST_PLAIN_SEED && seed % 15 == 7;
         if (losesGroup) {
             exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
+        }
+        if (seed > LAST_PATIENT_SEED) {
+            exchange.traders().setDeadlines(account -> account % 3 == 0 ? 0 : account % 3 == 1 ? 20 : 300);
         }
         exchange.open();
         Optional<Halts> halts =

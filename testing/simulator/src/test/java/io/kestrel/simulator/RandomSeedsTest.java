@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.testkit.KnownBug;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,18 @@ class RandomSeedsTest {
         List<String> failures = batch.failures().stream().map(Batch::describe).toList();
         assertThat(failures).allMatch(failure -> failure.startsWith(known));
         KnownBug.expectFailure("S12", () -> assertThat(failures).isEmpty());
+    }
+
+    @Test
+    void soDoSeedsWhoseRequestsExpire() {
+        Batch batch = new Batch(Simulation.LAST_PATIENT_SEED + 1, SEEDS / 8, 5).run(CORES, verdict -> {});
+        assertThat(batch.failures()).map(Batch::describe).isEmpty();
+
+        List<String> events = new ArrayList<>();
+        Simulation.run(
+                Simulation.LAST_PATIENT_SEED + 1,
+                exchange -> exchange.world().trace().onEvent((host, event) -> events.add(event)));
+        assertThat(events).anyMatch(event -> event.endsWith("is refused: expired"));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
 import org.agrona.DirectBuffer;
 
@@ -33,6 +35,22 @@ final class Backlog {
             taken = 0;
         }
         return moved;
+    }
+
+    /** The bytes of the first requests that are past their deadlines, up to about {@code mostBytes}. */
+    int staleBytes(int mostBytes, long logTimeMs, Reader scratch, Request request) {
+        DirectBuffer view = items.view();
+        int end = taken;
+        while (end < view.capacity() && end - taken < mostBytes) {
+            int length = view.getByte(end) & 0xFF;
+            scratch.wrap(view, end + 1, length).varint();
+            request.readPrefix(scratch);
+            if (request.deadlineMs == 0 || request.deadlineMs >= logTimeMs) {
+                break;
+            }
+            end += 1 + length;
+        }
+        return end - taken;
     }
 
     /** Where a run of whole items ends that has at least {@code wantedBytes}, or all that are left. */

@@ -84,12 +84,16 @@ public final class Session {
     /** Made at the first resend, since most sessions have none. */
     private @Nullable Resends resends;
 
+    private final @Nullable TraderClock clock;
+    private boolean hasDeadlines;
+
     Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         this.sessions = sessions;
         this.identity = identity;
         this.logon = logon;
         this.port = port;
         this.openedNs = openedNs;
+        this.clock = logon.clockMs() == 0 ? null : new TraderClock(logon.clockMs(), sessions.platform.nanoTime());
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
                 | (logon.takeOver() ? Submission.TAKE_OVER : 0);
         setDeadline(LOGON_NS, () -> {
@@ -142,10 +146,48 @@ public final class Session {
         return requireNonNull(group).listings;
     }
 
-    /** Passes a request on. Its answer comes as a report. */
+    /** Takes a later reading of the clock that the logon named. */
+    public void onClock(long clockMs) {
+        if (clock != null) {
+            clock.onReading(clockMs, sessions.platform.nanoTime());
+        }
+    }
+
+    /** The log's time after this long from now, which may be negative. Zero while order management takes no deadlines. */
+    public long deadlineIn(long millis) {
+        return deadlineIn(millis, sessions.platform.nanoTime());
+    }
+
+    private long deadlineIn(long millis, long nowNs) {
+        return takesDeadlines()
+                ? Math.max(1, requireNonNull(group).submitter.clock.timeAt(nowNs) + millis)
+                : 0;
+    }
+
+    /** Rules go back only with a restore, which ends the session. */
+    private boolean takesDeadlines() {
+        hasDeadlines = hasDeadlines || (group != null && group.submitter.clock.isCurrent());
+        return hasDeadlines;
+    }
+
+    /** Like {@link #submit}, for a request whose deadline goes by the clock that the logon named, if it named one. */
+    public void submitByOwnClock(Request request) {
+        if (request.deadlineMs != 0 && clock != null) {
+            // The present cancels out, so a recent reading will do.
+            long nowNs = sessions.polledNs();
+            request.deadlineMs =
+                    deadlineIn(clock.millisUntil(Math.min(request.deadlineMs, Request.LATEST_MS), nowNs), nowNs);
+        }
+        submit(request);
+    }
+
+    /** Passes a request on. Its deadline is in the log's time. Its answer comes as a report. */
     public void submit(Request request) {
         if (closed) {
             return;
+        }
+        if (request.deadlineMs != 0 && !takesDeadlines()) {
+            request.deadlineMs = 0;
         }
         sessions.traffic.onRequest(this, request.number);
         if (lane == null) {
@@ -415,7 +457,10 @@ public final class Session {
                 if (delivery != null) {
                     sessions.traffic.onReport(this, report);
                     answeredRequest = Math.max(answeredRequest, report.request);
-                    if (report.kind == Report.Kind.REFUSED) {
+                    // To slow a trader for being late would only make its next requests later, cancels included.
+                    if (report.kind == Report.Kind.REFUSED
+                            && report.outcome != Outcome.EXPIRED
+                            && report.outcome != Outcome.NOT_OPEN) {
                         onWaste();
                     }
                     delivery.onLive(report.number, reader);

@@ -36,11 +36,13 @@ public final class Sessions {
     private final Key nodeKey;
     private final long retentionBytes;
     private int longQueues;
+    private long polledNs;
 
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
         this.traffic = new Traffic(platform);
         this.nodeKey = nodeKey;
+        this.polledNs = platform.nanoTime();
         this.retentionBytes = config.tuning().reportRetentionBytes();
         onGrowth(config);
     }
@@ -105,11 +107,16 @@ public final class Sessions {
 
     /** Sends what the sessions were given in this cycle, and returns whether work is left. */
     public boolean poll(long nowNs) {
+        polledNs = nowNs;
         boolean more = timers.poll(nowNs);
         for (int i = 0; i < groups.size(); i++) {
             groups.get(i).poll(nowNs);
         }
         return more;
+    }
+
+    long polledNs() {
+        return polledNs;
     }
 
     AccountShare shareOf(int account) {

@@ -5,6 +5,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.GroupLink;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Whoever comes next waits behind all that is in the window, so a trader may put only one round into it for each round
  * trip. The rest, and everything while the window is full, waits in a backlog of the trader's own, and the backlogs take
  * equal turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
+ *
+ * <p>Requests that are past their deadlines use up no turn, and little of a round. Most are only refused, and at an equal share a
+ * busy trader's cancels would wait behind them for ever longer.
  */
 final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 64 << 10;
@@ -36,6 +40,9 @@ final class Submitter implements GroupLink.Listener {
 
     private static final int MOST_ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 4;
 
+    /** A stale request takes this part of its size from a round. */
+    private static final int STALE_PARTS = 64;
+
     private static final int PAUSE_BYTES = 4 << 10;
 
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
@@ -48,6 +55,8 @@ final class Submitter implements GroupLink.Listener {
 
     private static final long GAP_NS_PER_GATEWAY = 100_000;
 
+    final LogClock clock = new LogClock();
+
     private final Platform platform;
     private final GroupLink link;
     private final long gapNs;
@@ -59,6 +68,10 @@ final class Submitter implements GroupLink.Listener {
     private final ArrayDeque<Lane> held = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
+    private final Reader head = new Reader();
+    private final Request prefix = new Request();
+
+    private long polledNs;
     private int backlogBytes;
     /** The backlogs of traders who have left. They count apart, so that they keep nobody else paused. */
     private int leftBytes;
@@ -125,6 +138,7 @@ final class Submitter implements GroupLink.Listener {
     }
 
     void poll(long nowNs) {
+        polledNs = nowNs;
         link.poll(nowNs);
         while (control.bytes() > 0 && hasRoom()) {
             control.moveTo(batch, TURN_BYTES);
@@ -148,6 +162,7 @@ final class Submitter implements GroupLink.Listener {
 
     @Override
     public void onLeaderChange() {
+        clock.onLeaderChange();
         unconfirmed.forEachBatch(batchLimitBytes, again -> link.send(new NodeMessage.Submit(again)));
     }
 
@@ -158,6 +173,9 @@ final class Submitter implements GroupLink.Listener {
         }
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
+            if (unconfirmed.hasTimedAny()) {
+                clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime());
+            }
         }
     }
 
@@ -294,10 +312,15 @@ final class Submitter implements GroupLink.Listener {
         }
 
         private void takeTurn() {
+            int staleBytes = backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix);
             int moved = backlog.moveTo(batch, TURN_BYTES);
             count(-moved);
-            roundLeftBytes -= moved;
+            roundLeftBytes -= moved - staleBytes + staleBytes / STALE_PARTS;
             sendIfFull();
+            if (staleBytes == moved && backlog.bytes() > 0 && roundLeftBytes > 0) {
+                turns.addFirst(this);
+                return;
+            }
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();

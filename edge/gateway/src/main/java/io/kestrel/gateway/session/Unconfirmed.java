@@ -17,6 +17,8 @@ final class Unconfirmed {
 
     private long timedNs;
     private long roundTripNs;
+    private long confirmedSentNs;
+    private boolean timedAny;
 
     int bytes() {
         return items.length() - confirmed;
@@ -29,6 +31,15 @@ final class Unconfirmed {
     /** How long a recent batch took to be confirmed. */
     long roundTripNs() {
         return roundTripNs;
+    }
+
+    /** When a batch was sent that has been confirmed. Valid once {@link #hasTimedAny}. */
+    long confirmedSentNs() {
+        return confirmedSentNs;
+    }
+
+    boolean hasTimedAny() {
+        return timedAny;
     }
 
     /** How long the batch that is being timed has waited so far, or zero. */
@@ -53,6 +64,8 @@ final class Unconfirmed {
         if (timedEnd != 0 && everConfirmed >= timedEnd) {
             timedEnd = 0;
             roundTripNs = nowNs - timedNs;
+            confirmedSentNs = timedNs;
+            timedAny = true;
         }
         if (confirmed >= bytes()) {
             Writer rest = spare.clear().bytes(items.view(), confirmed, bytes());

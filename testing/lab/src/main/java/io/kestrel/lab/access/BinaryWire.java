@@ -2,8 +2,10 @@ package io.kestrel.lab.access;
 
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
@@ -15,14 +17,15 @@ final class BinaryWire implements Wire {
     private final Trader trader;
 
     BinaryWire(Address gateway, Key key, IntConsumer accepted) {
-        trader = Trader.connect(List.of(gateway), key, new TraderListener() {
-            @Override
-            public void onAnswer(Report answer) {
-                if (answer.outcome == Outcome.ACCEPTED) {
-                    accepted.accept((int) answer.request);
-                }
-            }
-        });
+        trader = Trader.connect(
+                List.of(gateway), key, Tls.NONE, TraderOptions.DEFAULT.withoutDeadline(), new TraderListener() {
+                    @Override
+                    public void onAnswer(Report answer) {
+                        if (answer.outcome == Outcome.ACCEPTED) {
+                            accepted.accept((int) answer.request);
+                        }
+                    }
+                });
     }
 
     @Override

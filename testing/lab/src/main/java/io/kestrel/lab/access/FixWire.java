@@ -23,7 +23,7 @@ final class FixWire extends SocketWire {
 
     FixWire(NodeConfig gateway, Key key) throws IOException {
         super(gateway.address().host(), gateway.ports().fix());
-        sendMessage("A", "98=0|108=30|141=Y|554=" + Keys.format(key) + "|");
+        sendMessage("A", "98=0|108=30|141=Y|8014=0|554=" + Keys.format(key) + "|");
         String answer = readMessage();
         if (!answer.startsWith("35=A")) {
             throw new IOException("the logon was answered with " + answer.replace(SOH, '|'));

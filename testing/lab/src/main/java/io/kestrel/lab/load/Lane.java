@@ -116,6 +116,7 @@ final class Lane implements DutyCycle {
         traders = new TraderLoop(loop);
         int heartbeatMs = Math.max(TraderOptions.DEFAULT.heartbeatMs(), target.accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
         options = TraderOptions.DEFAULT
+                .withoutDeadline()
                 .withMaxUnanswered(1 << 24)
                 .withHeartbeatMs(heartbeatMs)
                 .withRetaking();

@@ -138,6 +138,8 @@ public final class Audit {
             } else if (next.message.request != null) {
                 Request request = accept(next.message.request, next.message.marked, group, sequence);
                 requests.add(request);
+                request.deadlineMs = next.message.request.deadlineMs;
+                matcher.setTime(next.timeMs);
                 caused = matcher.apply(sequence, request, next.message.marked);
             }
             if (next.timeMs == 0) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One production session for each account, in one process. After a restart they resume, and resend to be sure. */
@@ -39,6 +40,7 @@ public final class Traders {
     private final List<Trader> traders = new ArrayList<>();
     private final Host host;
     private Consumer<Report> watcher = report -> {};
+    private IntUnaryOperator deadlinesMs = account -> 0;
     private long pressureRefusals;
 
     Traders(World world, ClusterConfig config) {
@@ -68,6 +70,11 @@ public final class Traders {
         records().stream()
                 .filter(record -> accounts.test(record.account()))
                 .forEach(AccountRecord::askForCancelOnDisconnect);
+    }
+
+    /** By account, with zero for none. Call it before the sessions start. */
+    public void setDeadlines(IntUnaryOperator millis) {
+        deadlinesMs = millis;
     }
 
     public long unanswered() {
@@ -118,6 +125,7 @@ public final class Traders {
             answeredAhead.clear();
             TraderOptions options = TraderOptions.DEFAULT
                     .withHeartbeatMs(HEARTBEAT_MS)
+                    .withDeadlineMs(deadlinesMs.applyAsInt(record.account()))
                     .withResumeAfter(new ReportCursor(record.lastReport(), streamId))
                     .withFirstRequest(answeredThrough + 1);
             if (record.cancelsOnDisconnect()) {
@@ -145,6 +153,10 @@ public final class Traders {
             if (answer.outcome == Outcome.CANCEL_ONLY || answer.outcome == Outcome.OVERLOADED) {
                 pressureRefusals++;
                 note("is refused: " + answer.outcome.label());
+            } else if (answer.outcome == Outcome.EXPIRED && deadlinesMs.applyAsInt(record.account()) == 0) {
+                throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, "a request with no deadline got: " + answer);
+            } else if (answer.outcome == Outcome.EXPIRED) {
+                note("is refused: expired");
             }
         }
 

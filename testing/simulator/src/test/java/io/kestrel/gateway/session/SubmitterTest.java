@@ -35,6 +35,7 @@ class SubmitterTest {
     private final List<Trader> traders = new ArrayList<>();
     private long roundTripNs = 2 * MILLIS;
     private long requestNs = 2_000;
+    private long deadlineMs;
     private long busyUntilNs;
     private @Nullable Platform gateway;
     private @Nullable Submitter submitter;
@@ -91,6 +92,21 @@ class SubmitterTest {
                 .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(22_000));
         assertThat(traders.subList(99, traders.size()))
                 .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(1_000));
+    }
+
+    /** The rates add up to thrice what the leader can serve, and it refuses a request in a fifth of the time. */
+    @Test
+    void inAnOverloadNoRequestWaitsMuchBeyondItsDeadline() {
+        deadlineMs = 2_000;
+        IntStream.rangeClosed(1, 300).forEach(rank -> new Trader(24_000 / Math.pow(rank, 0.7)));
+        requestNs = (long) (3.0
+                * SECONDS
+                / traders.stream().mapToDouble(trader -> trader.rate).sum());
+
+        trade(8);
+
+        assertThat(traders)
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(deadlineMs + 1_000));
     }
 
     @Test
@@ -168,13 +184,15 @@ class SubmitterTest {
             List<Trader> senders = new ArrayList<>();
             Submission submission = new Submission();
             Reader items = new Reader().wrap(submit.batch());
-            for (Reader item = new Reader(); items.nextMessage(item); busyUntilNs += requestNs) {
+            for (Reader item = new Reader(); items.nextMessage(item); ) {
                 senders.add(traders.get(submission.read(item).account - 1));
+                boolean late = deadlineMs != 0 && submission.request.deadlineMs < busyUntilNs / MILLIS;
+                busyUntilNs += late ? requestNs / 5 : requestNs;
             }
             int bytes = submit.batch().capacity();
             world.after(busyUntilNs + roundTripNs - world.nowNs(), () -> {
                 senders.forEach(Trader::onApplied);
-                link.send(NodeMessage.CODEC.encode(new NodeMessage.Submitted(bytes)));
+                link.send(NodeMessage.CODEC.encode(new NodeMessage.Submitted(bytes, world.nowNs() / MILLIS)));
             });
         }
 
@@ -215,6 +233,7 @@ class SubmitterTest {
                     left > 0 && dueNs(request.number + 1) <= world.nowNs();
                     left--) {
                 request.number++;
+                request.deadlineMs = deadlineMs == 0 ? 0 : dueNs(request.number) / MILLIS + deadlineMs;
                 assertThat(lane.submit(request)).isTrue();
             }
         }

@@ -151,7 +151,9 @@ final class TradingFloor {
         return seat;
     }
 
-    Seat open(int account, TraderOptions options, Address... gateways) {
+    /** Its requests wait out any fault, unless the test has chosen a deadline. */
+    Seat open(int account, TraderOptions given, Address... gateways) {
+        TraderOptions options = given.deadlineMs() == Request.DEFAULT_DEADLINE_MS ? given.withoutDeadline() : given;
         return new Seat(listener ->
                 requireNonNull(loop).open(List.of(gateways), Keys.of(Scope.TRADE, "" + account), options, listener));
     }

@@ -1,0 +1,43 @@
+package io.kestrel.gateway.session;
+
+/**
+ * The time of one group's log, by which it judges deadlines, as an offset from this process's monotonic clock. The gateway's own
+ * wall clock plays no part. A confirmation names the time of an entry that was made between a batch's sending and now. Where
+ * that leaves doubt, the later time is taken, so that no delay can make a request late.
+ */
+final class LogClock {
+    private boolean known;
+    private boolean current;
+    private long offsetMs;
+
+    static long millisOf(long nanoTime) {
+        return Math.floorDiv(nanoTime, 1_000_000);
+    }
+
+    void onConfirmed(long entryMs, long sentNs, long nowNs) {
+        if (entryMs == 0) {
+            return;
+        }
+        long leastMs = entryMs - millisOf(nowNs) - 1;
+        long mostMs = entryMs - millisOf(sentNs) + 1;
+        if (!known || offsetMs < leastMs || offsetMs > mostMs) {
+            offsetMs = mostMs;
+        }
+        known = true;
+        current = true;
+    }
+
+    /** The next leader may be of a restored group, under older rules. */
+    void onLeaderChange() {
+        current = false;
+    }
+
+    /** Whether the present leader has told its time, which it does only under rules that know deadlines. */
+    boolean isCurrent() {
+        return current;
+    }
+
+    long timeAt(long nanoTime) {
+        return millisOf(nanoTime) + offsetMs;
+    }
+}

@@ -1,0 +1,116 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.protocol.TimeInForce.GTC;
+import static io.kestrel.protocol.TimeInForce.IOC;
+import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
+import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
+import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An order's time runs from the moment that the client was given it, whatever it then waits for. */
+class DeadlinesTest {
+    private static final int DEADLINE_MS = 400;
+
+    private final TradingFloor floor = new TradingFloor();
+    private final TraderOptions options = TraderOptions.DEFAULT.withDeadlineMs(DEADLINE_MS);
+
+    @ParameterizedTest
+    @CsvSource({
+        "desk, 60000", "desk, -60000", "watched, 60000", "watched, -60000",
+        "oms-1, 60000", "oms-1, -60000", "matching-1, 60000", "matching-1, -60000"
+    })
+    void wrongClocksNeitherRefuseATimelyOrderNorLetALateOneIn(String where, long aheadMs) {
+        hostsOf(where).forEach(host -> host.jumpWallClock(aheadMs));
+        floor.world.runFor(2 * World.SECONDS);
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        for (int order = 1; order <= 3; order++) {
+            rest(alice);
+        }
+
+        holdUp(floor.exchange.group("oms-1").hosts(), () -> alice.order(1, true, GTC));
+        floor.await("it is answered", () -> alice.answers.size() == 4);
+        holdUp(floor.exchange.group("matching-1").hosts(), () -> alice.order(1, true, GTC));
+        floor.await("it is cancelled", () -> alice.reports.contains(Report.Kind.CANCELLED));
+
+        assertThat(alice.answers.subList(2, 5)).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED, Outcome.ACCEPTED);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    @Test
+    void aResendThroughAnotherGatewayKeepsItsFirstDeadlineAndACancelStillApplies() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED, OTHER);
+        rest(alice);
+        boolean watched = floor.readings().values().toString().contains("trade=1");
+        (watched ? floor.gatewayHost : floor.exchange.gateways().get(0)).pause();
+
+        alice.order(1, true, GTC);
+        Request cancel = new Request();
+        cancel.action = Action.CANCEL;
+        cancel.instrument = 1;
+        cancel.target = 1;
+        alice.session.send(cancel);
+        floor.await("both are answered", () -> alice.reports.contains(Report.Kind.CANCELLED));
+
+        assertThat(alice.disconnects).isNotEmpty();
+        assertThat(alice.answers).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED, Outcome.ACCEPTED);
+    }
+
+    @Test
+    void whatWaitsInAFrozenGatewaysSocketExpiresAndWhatFollowsDoesNot() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        rest(alice);
+
+        holdUp(List.of(floor.gatewayHost), () -> alice.order(1, true, GTC));
+        rest(alice);
+
+        assertThat(alice.answers).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED, Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aTraderIsNotSlowedForBeingLate() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        rest(alice);
+        holdUp(List.of(floor.gatewayHost), () -> alice.order(40_000, true, IOC));
+        long startNs = floor.world.nowNs();
+
+        rest(alice);
+
+        assertThat(floor.world.nowNs() - startNs).isLessThan(DEADLINE_MS * World.MILLIS);
+        assertThat(alice.answers)
+                .containsOnly(Outcome.ACCEPTED, Outcome.EXPIRED)
+                .endsWith(Outcome.ACCEPTED);
+    }
+
+    private void rest(Seat seat) {
+        seat.order(1, true, GTC);
+        floor.await("the order is answered", () -> seat.answers.size() == seat.sent);
+    }
+
+    private void holdUp(List<Host> hosts, Runnable send) {
+        hosts.forEach(Host::pause);
+        send.run();
+        floor.world.runFor((DEADLINE_MS + 100) * World.MILLIS);
+        hosts.forEach(Host::resume);
+    }
+
+    private List<Host> hostsOf(String where) {
+        return switch (where) {
+            case "desk" -> List.of(floor.desk);
+            case "watched" -> List.of(floor.gatewayHost);
+            default -> floor.exchange.group(where).hosts();
+        };
+    }
+}
