@@ -1,7 +1,7 @@
 # K21, K22, K23: Kafka loses what the sender's log lacks too
 
 Each needs Kafka to lose synced data, as when a topic is deleted or brokers are put back from a copy. They were found by models that read the code.
-K21 and K22 are fixed. K23 is narrowed, and the rest of it can be seen and undone.
+All three are fixed.
 
 | ID | Why the log lacks it | Effect |
 | --- | --- | --- |
@@ -36,22 +36,38 @@ Having an upgraded leader answer under rules 4 would only shorten that wait, and
 
 ## A forgotten offset
 
-The first fence of each life uses up 4,096 offsets beyond those that the log knows to be lost, in two transactions. Its time was not measured. If IDs go on unbroken, a refill puts back every message,
-so only fences are missing, and that covers 2,048. After a restore that loses data the undone messages count too, and a busy stream has far more.
+The first fix (2e1714a7) used up 4,096 offsets in each life's first fence. That covered 2,048 lost fences, but a restore that loses data undoes a busy stream's messages too, and two
+forced admissions in one lost tail were already too many. It is gone.
 
 **No leap is enough.** Take two histories with the same backup and the same Kafka at the restore. In one, nothing has been lost. In the other, the topic had N more offsets, a consumer read them, and Kafka was put back.
 The consumer has its offset only in memory. The sender reads the same in both, so it leaps by the same amount, and N may be larger. Kafka cannot skip an offset without a record.
 So the sender must, at every restore and forced admission, either write nothing more to that topic or risk this.
 
+**So each life has a topic of its own.** That had been turned down for two reasons, and each has an answer.
+
+| Objection | Answer |
+| --- | --- |
+| A stock consumer would wait in the old topic with no error | The old topic ends with a record that fails the documented check, and names the new topic. It comes after every message, so a consumer stops just when it may move |
+| A restore empties the buffers, so a Java consumer that is behind could not get its messages | Kestrel's readers, cursors and audit take the topics of a stream for one (`TopicSeries`). A repair still starts afresh |
+
+The closing record is written under the fence, before the new topic is created, and whoever finds it creates that topic and writes nothing. Creating the topic first would let a cluster from before
+the restore add ID N to the old topic while the new one gets other content for N.
+
+The sender's log has no part in it: the topic's name has the life. A tail that this life wrote counts too, or the upgrade of a cluster that 0.4.0 had restored would stop its consumers.
+
 | Option | Why not |
 | --- | --- |
-| A new topic for each life | Exact. But stock consumers that follow 0.4.0's manual would wait in the old topic with no error, after every recovery. And a restore empties the buffers, so a Java consumer that is behind could not get its messages |
-| The same, only after a restore that loses data | The best next step, since such a restore already stops every consumer that checks. Not built: it would replace that error with silence, and needs the audit's reader and the planner to follow the topic |
+| Move at the first fence, not with the first message | An idle stream would have an empty topic for days. And the move would come before the sender has compared the tail with its history |
+| Start the new topic at the sender's trim point, as a repair does | It repeats two minutes of messages, while output waits |
+| Move only after a restore that loses data | It leaves the forgotten fences |
+| Delete the old topic, or deny reading it | Consumers that are behind need it, and a deleted topic is only a warning in a stock consumer's log |
 | Publish nothing until the operator says that Kafka is whole | It breaks promise 3, and rests on the operator's guess |
 | Use up offsets as far as any group has committed | It misses a running consumer, and a Kafka that is put back loses its commits too |
 
-What is left shows in the consumer's check of the previous ID. The skipped messages stay until `confirm-consumers`, and `reset-consumer` goes back to them.
-A group that is restored from an earlier release's backup leaps only at its first fence under rules 5.
+**Cost.** Every stock consumer stops once after each recovery of its sender. The first message waits for a topic's creation and a second fence, which was not timed. Closed topics are the operator's to delete.
+
+**What is left.** No skip, but two silences. A consumer whose lost offset is exactly the old topic's new end is not told; any finite number of closing records has such an offset. And Kafka can lose the closing record too.
+Either consumer holds the trim, and `KestrelConsumerStalled` names it. A group that needs a move in the middle of an upgrade publishes nothing until it has rules 5, while a leader of 0.4.0 would go on in the old topic.
 
 ## Tests
 
@@ -61,6 +77,6 @@ Each failed with its fix taken out.
 | --- | --- |
 | K21 | `KafkaOldNamesTest.aNameFromTheMiddleOfAnUpgrade...` |
 | K22 | `KafkaLostNamesTest.aNameThatTheLogAndKafkaHaveBothForgotten...`, restored and forced; `KafkaOldNamesTest.aKafkaFromBeforeTheUpgrade...` |
-| K23 | `KafkaLostTailTest.anOffsetStandsForNoLaterIdIfTheSenderIsRestored...` |
+| K23 | `KafkaLostTailTest.noOffsetOfALostTailSkips...`, restored and forced |
 
-`KafkaLostTailTest.anOffsetStandsForNoLaterIdIfTheRestoredSenderHasForgottenMore...` stages what is left, and is expected to fail. `RestoreOnNewKafkaTest` runs the command, and `KafkaConsumersUpgradeTest` the real 0.4.0.
+`KafkaLivesTest` has the moves, and `ForcedOnKafkaTest` a real forced admission with its alarm. `RestoreOnNewKafkaTest` runs the command, and `KafkaConsumersUpgradeTest` the real 0.4.0.

@@ -12,3 +12,5 @@ A model then read it and extended `KafkaClusterTest.aRestoreThatLosesDataJumpsIn
 | A leader from before the restore publishes again | After the first new message the tail's generation stops it. Before that it can add only its own generation's committed messages, ahead of the jump |
 
 Unlike on the built-in bus, a consumer that is behind still gets the undone messages, in order, before that error. They are what it would have read had it been quicker.
+
+Since [K23](bug-k21-k22-k23-two-losses-at-once.md) the jump lies between two topics. Kestrel's readers see it as before.

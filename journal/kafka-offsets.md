@@ -24,6 +24,6 @@ The first model let one term run two sessions at once, and both used up the same
 Each process lists the topics once a second. After a repair, stock consumers must be given the new name, and Kestrel's readers no longer get what the old topic has from before the gap.
 
 **What it assumes.** Nobody else writes to the topic. The coordinator refuses an outdated epoch; the model does not take it back. A restore or forced admission forgets the bookmarks,
-so a tail that is lost at that same time is made up for only by a leap of 4,096 offsets ([K23](bug-k21-k22-k23-two-losses-at-once.md)). The consumer's check of the previous ID covers these.
+so it moves the stream to a new topic ([K23](bug-k21-k22-k23-two-losses-at-once.md)).
 
 **Tests.** `KafkaLostTailTest`, `BookmarksTest`, `RepairTest.aLostTopicIsRepaired...`.

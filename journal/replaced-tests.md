@@ -7,6 +7,16 @@ which has manual samples.
 
 The later changes, through **8a509d41**, were [checked by a model that did not write them](#changed-after-72c64f26), by reading each against its earlier version.
 
+**K21 to K23** (2e1714a7) were checked by reading, by a model that had not written them.
+
+| Test | Verdict |
+| --- | --- |
+| `KafkaLostNamesTest`, K22, and `KafkaOldNamesTest`, K21 | Accepted. Both were expected failures that wanted a name back which no copy has. They now assert its purpose: no message goes in two sweeps, and deletion resumes once confirmed, which shows that it could have happened. K22 gains a forced admission. That a name returns by itself is no longer asked |
+| `KafkaConsumersUpgradeTest` | Accepted, for a product that does less: a consumer without a key no longer opens under 0.4.0's leader, and the refusal is asserted. All later assertions are unchanged. So no test has such a consumer running through an upgrade |
+
+That model then changed three tests itself, which **another has yet to check**. `KafkaLostTailTest`'s two for K23, one an expected failure, became one that loses 20,000 offsets and must pass.
+`KafkaFaultTest.aClusterFromBeforeARestore...` now allows the old cluster no fence, where it allowed one. `BookmarksTest`'s leap went with the leap.
+
 ## Loosened, and restored
 
 | Test | What had gone | Now |

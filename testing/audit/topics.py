@@ -1,6 +1,7 @@
 """Reads a stream's Kafka topic as a `read_committed` consumer would, and decodes it as docs/kafka.md describes."""
 
 import io
+import re
 import socket
 import struct
 from collections.abc import Iterable
@@ -11,6 +12,7 @@ from wire import decode, number_at
 
 FETCH, METADATA, VERSION, ALL_TOPICS = 1, 3, 4, -1
 READ_COMMITTED, TRANSACTIONAL, CONTROL = 1, 16, 32
+CLOSING = struct.pack(">Bq", 1, -1)
 
 
 class Reply(io.BytesIO):
@@ -25,11 +27,15 @@ class Reply(io.BytesIO):
 
 
 def read(bootstrap, cluster_id, stream):
-    """The topic's messages, as the rows that `kestrel sync` would print."""
+    """The stream's messages, as the rows that `kestrel sync` would print."""
     host, port = bootstrap.split(",")[0].rsplit(":", 1)
     leaders = _leaders((host, int(port)))
-    name = _latest(leaders, f"kestrel.{cluster_id}.{stream}")
-    broker, topic = leaders[name], struct.pack(">ih", 1, len(name)) + name.encode()
+    series = _series(leaders, f"kestrel.{cluster_id}.{stream}")
+    return [row for name in series for row in _rows(leaders[name], name, stream)]
+
+
+def _rows(broker: tuple[str, int] | None, name: str, stream: str) -> list[str]:
+    topic = struct.pack(">ih", 1, len(name)) + name.encode()
     rows, offset, end = [], 0, 1
     while offset < end:
         reply = _call(broker, FETCH, struct.pack(">iiiib", -1, 100, 1, 1 << 26, READ_COMMITTED) + topic
@@ -40,7 +46,7 @@ def read(bootstrap, cluster_id, stream):
             raise Stuck(f"Kafka refused to read {stream} with error {error}")
         aborted = {reply.take("qq") for _ in range(reply.count())}
         values, offset = _committed_values(reply.read(reply.count()), aborted, offset)
-        rows += [_row(stream, value) for value in values]
+        rows += [_row(stream, value) for value in values if not value.startswith(CLOSING)]
     return rows
 
 
@@ -51,10 +57,13 @@ def _call(address, api, body):
         return Reply(incoming.read(int.from_bytes(incoming.read(4), "big"))[4:])
 
 
-def _latest(topics: Iterable[str], first: str) -> str:
-    """A repair moves a stream to a topic that is named for its first ID."""
+def _series(topics: Iterable[str], first: str) -> list[str]:
+    """A repair starts a stream afresh in a new topic. After a restore or a forced admission it goes on in one."""
     moved = [topic for topic in topics if topic.startswith(first + ".from-")]
-    return max(moved, key=lambda topic: int(topic.rsplit("-", 1)[1]), default=first)
+    series = [first]
+    for topic in sorted(moved, key=lambda topic: list(map(int, re.findall("[0-9]+", topic[len(first):])))):
+        series = [*series, topic] if ".life-" in topic else [topic]
+    return series
 
 
 def _leaders(bootstrap: tuple[str, int]) -> dict[str, tuple[str, int] | None]:

@@ -31,9 +31,7 @@ public record Positions(
 
     /** Without the fields of a later version it has the bytes that earlier releases put into a digest. */
     DirectBuffer sealed() {
-        int version = !senders.isEmpty()
-                        || registries.stream().anyMatch(Registry::owned)
-                        || bookmarks.stream().anyMatch(mark -> mark.life() != 0)
+        int version = !senders.isEmpty() || registries.stream().anyMatch(Registry::owned)
                 ? 5
                 : bookmarks.isEmpty() && registries.isEmpty() ? 3 : 4;
         return ENVELOPE.seal(this, new Writer(), version);

@@ -122,6 +122,10 @@ public final class Publisher {
         return receiver.alarms();
     }
 
+    public boolean awaitsConfirmedConsumers() {
+        return receiver.awaitsConfirmedConsumers();
+    }
+
     public List<BusCall.Cursor> consumers() {
         return receiver.consumers();
     }
@@ -358,10 +362,7 @@ public final class Publisher {
                 lacking.accept(0);
                 return;
             }
-            Bookmarks.Mark allowed = rules.getAsInt() < Bookmarks.RESERVING_SINCE_RULES
-                    ? new Bookmarks.Mark(mark.stream(), mark.id(), mark.offset())
-                    : mark;
-            proposer.propose(new LogCommand.Bookmark(allowed, afterGap), applied -> {
+            proposer.propose(new LogCommand.Bookmark(mark, afterGap), applied -> {
                 DirectBuffer reply = requireNonNull(applied.reply());
                 lacking.accept(new Reader().wrap(reply, 0, reply.capacity()).varint());
             });

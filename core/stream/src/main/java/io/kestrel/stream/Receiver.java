@@ -51,6 +51,11 @@ public interface Receiver {
         return List.of();
     }
 
+    /** Whether it deletes nothing, and so only grows, until an operator has confirmed its consumers. */
+    default boolean awaitsConfirmedConsumers() {
+        return false;
+    }
+
     /** The publisher's side of one fence. */
     interface Session {
         /** The receiver durably holds the stream through {@code tail}. The first call answers the fence. Each

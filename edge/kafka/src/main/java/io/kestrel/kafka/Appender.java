@@ -16,6 +16,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
 
 /**
  * Writes one fence's blocks as idempotent batches. The partition takes a batch only under its latest epoch and directly
@@ -114,6 +115,16 @@ final class Appender {
         }
     }
 
+    /** In place of any message, writes the record that stops every stock consumer. Returns once it is held. */
+    void closeTopic(TopicName sequel) {
+        requireSameEnd();
+        MemoryRecordsBuilder records = newBatch();
+        records.append(stampMs(), null, Entry.ofClosing(), new Header[] {
+            BatchHeaders.at(endOffset), BatchHeaders.movedTo(sequel)
+        });
+        BrokerLink.offsetOf(link.call(BrokerLink.append(topic, records.build()), ProduceResponse.class));
+    }
+
     /** A log that has lost every fence takes any sequence, and one whose epochs were issued twice may take ours. */
     private void requireSameEnd() {
         long askedNs = System.nanoTime();
@@ -126,11 +137,18 @@ final class Appender {
     }
 
     /** The one buffer is free again by now, since a link takes no request while it writes another. */
+    private MemoryRecordsBuilder newBatch() {
+        return MemoryRecords.builder(buffer.clear(), compression, 0, producer.id(), producer.epoch(), sequence, false);
+    }
+
+    /** A pause after the last look at the log must age the batch too. */
+    private long stampMs() {
+        return Math.min(producer.brokerTimeMs(), producer.brokerTimeMs(heardNs + QUIET_NS));
+    }
+
     private void send() {
-        MemoryRecordsBuilder records =
-                MemoryRecords.builder(buffer.clear(), compression, 0, producer.id(), producer.epoch(), sequence, false);
-        // A pause after the last look at the log must age the batch too.
-        long timeMs = Math.min(producer.brokerTimeMs(), producer.brokerTimeMs(heardNs + QUIET_NS));
+        MemoryRecordsBuilder records = newBatch();
+        long timeMs = stampMs();
         int count = 0;
         int messageBytes = 0;
         boolean full;

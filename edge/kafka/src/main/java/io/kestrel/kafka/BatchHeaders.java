@@ -2,6 +2,7 @@ package io.kestrel.kafka;
 
 import io.kestrel.protocol.Epoch;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -9,7 +10,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 
 /**
  * The headers on a batch's last record: who published it, so that values never depend on who leads, where it was meant to
- * land, and a repair's mark.
+ * land, a repair's mark, and the topic in which the stream goes on.
  */
 final class BatchHeaders {
     /** An operator has had the IDs before this message skipped. */
@@ -17,6 +18,7 @@ final class BatchHeaders {
 
     private static final String KEY = "kestrel-epoch";
     private static final String OFFSET = "kestrel-offset";
+    private static final String MOVED = "kestrel-moved";
     private static final int BYTES = 2 * Long.BYTES;
 
     /** What a batch's last record shows of how it came to be where it is. */
@@ -42,6 +44,20 @@ final class BatchHeaders {
             return epochOf(record, "").isPresent() ? Origin.EARLIER_RELEASE : Origin.UNKNOWN;
         }
         return meant.equals(at(record.offset())) ? Origin.PLACED : Origin.UNKNOWN;
+    }
+
+    static Header movedTo(TopicName sequel) {
+        return new RecordHeader(MOVED, sequel.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Where the stream goes on, if a publisher has closed the topic with this record. */
+    static Optional<TopicName> sequelOf(ConsumerRecord<?, ?> record) {
+        return Optional.ofNullable(record.headers().lastHeader(MOVED))
+                .filter(moved -> originOf(record) == Origin.PLACED)
+                .map(Header::value)
+                .map(value -> TopicName.of(new String(value, StandardCharsets.UTF_8)))
+                .filter(sequel ->
+                        sequel.first().equals(TopicName.of(record.topic()).first()));
     }
 
     static Header at(long offset) {

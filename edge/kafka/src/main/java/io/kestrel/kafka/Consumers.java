@@ -82,12 +82,10 @@ final class Consumers {
 
     /** A cursor is before the trim point if Kafka has lost what came between. Its reader then gets an error. */
     BusCall.Cursors describe(Registry registry) {
-        TopicPartition partition = partitionOf(registry.stream());
+        TopicSeries series = seriesOf(registry.stream());
         List<BusCall.Cursor> cursors = cursorsOf(look(registry));
-        Position trimmed = trimmed(partition);
-        Position tail = probe.last(partition, probe.end(partition).offset())
-                .map(Probe.Tail::position)
-                .orElse(Position.START);
+        Position trimmed = series.trimmed();
+        Position tail = series.last().map(Probe.Tail::position).orElse(Position.START);
         List<BusCall.Holder> holders = registry.names().stream()
                 .filter(name -> name.number() != 0)
                 .map(name -> new BusCall.Holder(name.consumer(), name.number()))
@@ -120,19 +118,19 @@ final class Consumers {
         return rows.containsKey(consumer) || rows.containsKey(consumer + ".marker");
     }
 
-    /** What the first message of the stream's topic follows, or will. */
+    /** What the first message of the stream's topics follows, or will. */
     long idBeforeTopic(String stream) {
-        TopicPartition partition = partitionOf(stream);
+        TopicSeries series = seriesOf(stream);
         return Math.max(
-                TopicListing.firstIdOf(partition.topic()) - 1,
-                trimmed(partition).id());
+                TopicName.of(series.oldest().topic()).firstId() - 1,
+                series.trimmed().id());
     }
 
     private void mendOffset(TopicPartition partition, Place place) {
         Registry.Name name = place.name;
         long offset = place.committed.map(OffsetAndMetadata::offset).orElse(-1L);
         long nextOffset = probe.offsetOf(partition, name.id() + 1);
-        long trimmedId = trimmed(partition).id();
+        long trimmedId = TopicSeries.of(probe, List.of(partition)).trimmed().id();
         // One whose next message is gone keeps its bad offset, which is how it learns of that.
         boolean lost = offset < probe.startOffset(partition)
                 && (trimmedId < name.id() || (trimmedId == name.id() && (offset >= 0 || name.id() > name.startId())));
@@ -185,13 +183,8 @@ final class Consumers {
                 .orElse(knownId);
     }
 
-    private Position trimmed(TopicPartition partition) {
-        return probe.first(
-                        partition,
-                        probe.startOffset(partition),
-                        probe.end(partition).offset())
-                .map(Entry::after)
-                .orElse(Position.START);
+    private TopicSeries seriesOf(String stream) {
+        return TopicSeries.of(probe, brokers.listing().recent().series(stream));
     }
 
     private TopicPartition partitionOf(String stream) {

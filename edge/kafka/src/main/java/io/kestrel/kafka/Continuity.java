@@ -21,7 +21,7 @@ final class Continuity {
     /** For a reader who starts at the first offset that the topic still has. */
     static Continuity from(TopicPartition partition, long startOffset) {
         return new Continuity(
-                startOffset == 0 && TopicListing.firstIdOf(partition.topic()) == 1 ? Position.START : null);
+                startOffset == 0 && TopicName.of(partition.topic()).firstId() == 1 ? Position.START : null);
     }
 
     /** The highest message so far. */
@@ -38,7 +38,9 @@ final class Continuity {
     Optional<String> add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         Entry entry = Entry.decode(record);
         if (entry == null) {
-            return fault(record, "has a record that Kestrel did not write");
+            return BatchHeaders.sequelOf(record).isPresent()
+                    ? Optional.empty()
+                    : fault(record, "has a record that Kestrel did not write");
         }
         Position before = last == null ? entry.after() : last;
         long afterId = entry.after().id();

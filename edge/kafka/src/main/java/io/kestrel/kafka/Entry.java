@@ -25,7 +25,17 @@ record Entry(long offset, Position after, Position last, DirectBuffer message) {
         return ByteBuffer.allocate(HEAD_BYTES + 1).put(FORMAT).array();
     }
 
-    /** Null for a record that some other program wrote. Passing it over is safe, because the chain is checked. */
+    /** The value of a topic's closing record. No consumer has passed its ID, and none has read its previous ID. */
+    static byte[] ofClosing() {
+        return ByteBuffer.allocate(HEAD_BYTES + 1)
+                .put(FORMAT)
+                .putLong(-1)
+                .putInt(0)
+                .putLong(Long.MAX_VALUE)
+                .array();
+    }
+
+    /** Null for a closing record, or one that some other program wrote. Passing it over is safe, because the chain is checked. */
     static @Nullable Entry decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         if (record.value() == null || record.value().remaining() <= HEAD_BYTES) {
             return null;

@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The published streams on Kafka, for consumers and tools. */
@@ -60,7 +59,14 @@ public final class KafkaBus implements Bus {
 
     /** For a topic that has fallen behind its sender's trim point: makes a new one, which the sender fills from there. Returns its name. */
     public String moveOn(String stream, long trimmedId, Duration timeout) {
-        return calls.retry(timeout, () -> new Topics(brokers).move(stream, trimmedId + 1));
+        return calls.retry(
+                timeout,
+                () -> new Topics(brokers)
+                        .move(TopicName.of(brokers.listing()
+                                        .now()
+                                        .partition(stream)
+                                        .topic())
+                                .repairedFrom(trimmedId + 1)));
     }
 
     /** The topic that carries the stream now. */
@@ -93,7 +99,7 @@ public final class KafkaBus implements Bus {
         return consumers.confirmComplete(stream, sender.life(), timeout);
     }
 
-    /** Reads the whole topic as a stock consumer does. {@code timeout} is for each step of the way. */
+    /** Reads the whole stream as a stock consumer does. {@code timeout} is for each step of the way. */
     public TopicAudit audit(String stream, Duration timeout) {
         try {
             return TopicAudit.of(brokers, stream, timeout);
@@ -102,21 +108,25 @@ public final class KafkaBus implements Bus {
         }
     }
 
-    /** The generation that published the stream's last message, or 0 if there is none. */
+    /** The generation that last published the stream or moved it, or 0 if none has. */
     public long generationOf(String stream, Duration timeout) {
         return calls.retry(timeout, () -> {
-            TopicPartition partition = brokers.listing().recent().partition(stream);
-            return probe.tail(partition, probe.stableOffset(partition))
-                    .epoch()
-                    .map(Epoch::generation)
-                    .orElse(0L);
+            TopicListing.Listed listed = brokers.listing().recent();
+            return Math.max(
+                    TopicName.of(listed.partition(stream).topic()).generation(),
+                    TopicSeries.of(probe, listed.series(stream))
+                            .stableTail()
+                            .epoch()
+                            .map(Epoch::generation)
+                            .orElse(0L));
         });
     }
 
     /** The streams, and the consumers' tables, that have a topic. */
     public List<String> existingStreams(Duration timeout) {
         return calls.retry(timeout, this::ownTopics).stream()
-                .map(topic -> TopicListing.firstTopicOf(topic)
+                .map(topic -> TopicName.of(topic)
+                        .first()
                         .substring(brokers.settings().name("").length()))
                 .distinct()
                 .sorted()
@@ -159,15 +169,15 @@ public final class KafkaBus implements Bus {
         throw new NoOtherCase(call);
     }
 
-    /** A repair or a restore leaves its gap in the middle of a topic. */
+    /** A repair or a restore can leave its gap in the middle of what Kafka holds. */
     @Override
     public long idBeforeNext(String stream, long id, Duration timeout) {
-        return calls.retry(timeout, () -> {
-            TopicPartition partition = brokers.listing().recent().partition(stream);
-            return probe.first(partition, probe.offsetOf(partition, id + 1), probe.stableOffset(partition))
-                    .map(next -> Math.max(id, next.after().id()))
-                    .orElse(id);
-        });
+        return calls.retry(
+                timeout,
+                () -> TopicSeries.of(probe, brokers.listing().recent().series(stream))
+                        .firstAfter(id)
+                        .map(next -> Math.max(id, next.after().id()))
+                        .orElse(id));
     }
 
     @Override
@@ -182,7 +192,8 @@ public final class KafkaBus implements Bus {
 
     private List<String> ownTopics() {
         return Brokers.await(brokers.admin().listTopics().names()).stream()
-                .filter(topic -> TopicListing.firstTopicOf(topic)
+                .filter(topic -> TopicName.of(topic)
+                        .first()
                         .matches(Pattern.quote(brokers.settings().name("")) + "[^.]+"))
                 .toList();
     }

@@ -109,6 +109,11 @@ final class KafkaReceiver implements Receiver {
         return current == null ? List.of() : keeper.alarms();
     }
 
+    @Override
+    public boolean awaitsConfirmedConsumers() {
+        return current != null && keeper.mayLackNames();
+    }
+
     private void publishNext() throws InterruptedException {
         Publication session = waiting.take();
         try {

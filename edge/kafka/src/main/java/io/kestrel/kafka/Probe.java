@@ -31,8 +31,13 @@ final class Probe implements AutoCloseable {
     private static final int FIRST_WINDOW = 4;
     private static final int GUESSES_A_HALVING = 3;
 
-    /** A topic's last message, who published it, and whether IDs were skipped just before it. */
-    record Tail(Position position, Optional<Epoch> epoch, boolean afterGap) {}
+    /** A topic's last message, who published it, whether IDs were skipped just before it, and where it lies. */
+    record Tail(Position position, Optional<Epoch> epoch, boolean afterGap, long offset) {
+        /** In place of a message. */
+        static Tail at(Position position) {
+            return new Tail(position, Optional.empty(), false, -1);
+        }
+    }
 
     /** One of the stream's own messages. */
     record Own(Entry entry, ConsumerRecord<ByteBuffer, ByteBuffer> record) {}
@@ -91,6 +96,16 @@ final class Probe implements AutoCloseable {
         return found.stream().findFirst();
     }
 
+    /** Where the stream goes on, if a closing record lies in this range. */
+    Optional<TopicName> sequel(TopicPartition partition, long fromOffset, long endOffset) {
+        List<TopicName> found = new ArrayList<>();
+        scan(partition, fromOffset, endOffset, record -> {
+            BatchHeaders.sequelOf(record).ifPresent(found::add);
+            return found.isEmpty();
+        });
+        return found.stream().findFirst();
+    }
+
     /**
      * Where the first own message with this ID or a later one is, or else the end. Markers take offsets, and a repair skips
      * IDs. So the differences in IDs are only guesses in a binary search.
@@ -141,7 +156,7 @@ final class Probe implements AutoCloseable {
                 throw new KestrelException(
                         "every message of " + partition.topic() + " has been deleted, so its tail is unknown");
             }
-            return new Tail(Position.START, Optional.empty(), false);
+            return Tail.at(Position.START);
         });
     }
 
@@ -163,7 +178,8 @@ final class Probe implements AutoCloseable {
                 .map(own -> new Tail(
                         own.entry.last(),
                         BatchHeaders.epochOf(own.record, brokers.settings().cluster()),
-                        BatchHeaders.isSkip(own.record)));
+                        BatchHeaders.isSkip(own.record),
+                        own.entry.offset()));
     }
 
     /**

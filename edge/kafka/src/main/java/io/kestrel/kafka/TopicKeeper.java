@@ -76,6 +76,11 @@ final class TopicKeeper implements AutoCloseable {
     }
 
     /** For any thread. */
+    boolean mayLackNames() {
+        return mayLackNames;
+    }
+
+    /** For any thread. */
     List<String> alarms() {
         Optional<String> unsynced =
                 inspection.unsyncedOffsets().filter(cause -> tables.consumers.followsStockConsumer());

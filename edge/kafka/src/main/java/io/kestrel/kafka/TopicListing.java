@@ -1,24 +1,20 @@
 package io.kestrel.kafka;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which topic carries each stream. A repair does not go on in a topic that has lost messages, since their offsets would get later
- * IDs. It makes one that is named for its first ID, and a stream's topic is the one that starts latest. For any thread.
+ * Which topics carry each stream, by their {@linkplain TopicName names}. For any thread.
  */
 final class TopicListing {
-    private static final String FROM = ".from-";
-    private static final Pattern MOVED = Pattern.compile("(.*)" + Pattern.quote(FROM) + "([1-9][0-9]{0,17})");
     private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Brokers brokers;
@@ -27,22 +23,6 @@ final class TopicListing {
 
     TopicListing(Brokers brokers) {
         this.brokers = brokers;
-    }
-
-    static String nameFrom(String firstTopic, long firstId) {
-        return firstTopic + FROM + firstId;
-    }
-
-    /** The ID that a topic is named for, which is 1 for a stream's first. */
-    static long firstIdOf(String topic) {
-        Matcher moved = MOVED.matcher(topic);
-        return moved.matches() ? Long.parseLong(moved.group(2)) : 1;
-    }
-
-    /** The name of the same stream's first topic. */
-    static String firstTopicOf(String topic) {
-        Matcher moved = MOVED.matcher(topic);
-        return moved.matches() ? moved.group(1) : topic;
     }
 
     Listed now() {
@@ -84,8 +64,8 @@ final class TopicListing {
     final class Listed {
         private final Set<String> topics;
         private final long askedNs;
-        private final Map<String, TopicPartition> byStream = new ConcurrentHashMap<>();
-        private final Function<String, TopicPartition> finder = this::find;
+        private final Map<String, List<TopicPartition>> byStream = new ConcurrentHashMap<>();
+        private final Function<String, List<TopicPartition>> finder = this::find;
 
         private Listed(Set<String> topics, long askedNs) {
             this.topics = topics;
@@ -96,20 +76,32 @@ final class TopicListing {
             return topics.contains(topic);
         }
 
-        /** The stream's first topic if it has none. */
+        /** The one that carries the stream now, or its first topic if it has none. */
         TopicPartition partition(String stream) {
+            List<TopicPartition> series = series(stream);
+            return series.get(series.size() - 1);
+        }
+
+        /** That topic, after those of which it is a sequel. */
+        List<TopicPartition> series(String stream) {
             return byStream.computeIfAbsent(stream, finder);
         }
 
-        private TopicPartition find(String stream) {
+        private List<TopicPartition> find(String stream) {
             String first = brokers.settings().name(stream);
-            return new TopicPartition(
-                    topics.stream()
-                            .filter(topic -> topic.startsWith(first)
-                                    && firstTopicOf(topic).equals(first))
-                            .max(Comparator.comparingLong(TopicListing::firstIdOf))
-                            .orElse(first),
-                    0);
+            List<TopicPartition> series = new ArrayList<>();
+            topics.stream()
+                    .filter(topic -> topic.startsWith(first))
+                    .map(TopicName::of)
+                    .filter(name -> name.first().equals(first))
+                    .sorted(TopicName.ORDER)
+                    .forEachOrdered(name -> {
+                        if (!name.isSequel()) {
+                            series.clear();
+                        }
+                        series.add(new TopicPartition(name.toString(), 0));
+                    });
+            return series.isEmpty() ? List.of(new TopicPartition(first, 0)) : List.copyOf(series);
         }
     }
 }

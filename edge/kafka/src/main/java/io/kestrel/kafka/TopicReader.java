@@ -21,7 +21,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a stream's topic by message ID. It trusts no stored offset, and in doubt searches for its place. So it also finds
+ * Reads a stream's topics by message ID. It trusts no stored offset, and in doubt searches for its place. So it also finds
  * that again if Kafka loses and regains its tail. For one thread at a time.
  */
 final class TopicReader implements AutoCloseable {
@@ -33,6 +33,9 @@ final class TopicReader implements AutoCloseable {
     private final Landmarks landmarks;
     private final Writer messages = new Writer();
     private final Deque<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = new ArrayDeque<>();
+    /** The topic that carries the stream, and the one that is being read, which may be a forerunner. */
+    private TopicPartition newest;
+
     private TopicPartition partition;
     private @Nullable LeaderLog log;
     private Roster.@Nullable Edition edition;
@@ -49,6 +52,7 @@ final class TopicReader implements AutoCloseable {
         this.brokers = brokers;
         this.stream = stream;
         this.partition = brokers.settings().partition(stream);
+        this.newest = partition;
         this.landmarks = landmarks;
     }
 
@@ -72,7 +76,7 @@ final class TopicReader implements AutoCloseable {
     void standBy() {
         placed = false;
         try {
-            var probe = new Probe(brokers, log());
+            var probe = new Probe(brokers, log(Long.MAX_VALUE));
             probe.last(partition, probe.stableOffset(partition))
                     .ifPresent(tail -> probe.offsetOf(partition, tail.position().id()));
         } catch (KafkaException e) {
@@ -90,7 +94,7 @@ final class TopicReader implements AutoCloseable {
     Block poll(Duration wait) {
         gapEnd = null;
         try {
-            LeaderLog reading = log();
+            LeaderLog reading = log(chain.lastId());
             if (!placed) {
                 fetched.clear();
                 var probe = new Probe(brokers, reading);
@@ -105,7 +109,7 @@ final class TopicReader implements AutoCloseable {
             if (fetched.isEmpty()) {
                 fetch(reading, wait);
             }
-            return take(reading);
+            return take();
         } catch (InvalidOffsetException | RetriableException e) {
             close();
             LockSupport.parkNanos(wait.toNanos());
@@ -126,16 +130,29 @@ final class TopicReader implements AutoCloseable {
         }
     }
 
-    private LeaderLog log() {
+    private LeaderLog log(long afterId) {
         Roster.Edition latest = brokers.edition();
-        TopicPartition current = brokers.listing().lastKnown().partition(stream);
-        if (log == null || !latest.equals(edition) || !current.equals(partition) || (!placed && log.isFollowing())) {
+        TopicListing.Listed listed = brokers.listing().lastKnown();
+        TopicPartition current = listed.partition(stream);
+        TopicPartition wanted = placed && current.equals(newest) ? partition : holderAfter(afterId, listed);
+        if (log == null || !latest.equals(edition) || !wanted.equals(partition) || (!placed && log.isFollowing())) {
             close();
-            partition = current;
+            partition = wanted;
             edition = latest;
             log = new LeaderLog(brokers, new Topics(brokers).find(partition.topic()));
         }
+        newest = current;
         return log;
+    }
+
+    private TopicPartition holderAfter(long id, TopicListing.Listed listed) {
+        TopicPartition current = listed.partition(stream);
+        if (id >= TopicName.of(current.topic()).firstId() - 1) {
+            return current;
+        }
+        try (var probe = new Probe(brokers)) {
+            return TopicSeries.of(probe, listed.series(stream)).holderAfter(id);
+        }
     }
 
     private void fetch(LeaderLog reading, Duration wait) {
@@ -146,11 +163,13 @@ final class TopicReader implements AutoCloseable {
         if (page != null) {
             heardNs = askedNs;
             page.batches().forEach(batch -> fetched.addAll(batch.records()));
+            // A forerunner that has no more is left, even if it has lost its closing record.
+            placed = partition.equals(newest) || page.nextOffset() > nextOffset;
             nextOffset = page.nextOffset();
         }
     }
 
-    private @Nullable Block take(LeaderLog reading) {
+    private @Nullable Block take() {
         Entry first = null;
         Entry last = null;
         long seenId = heldId;
@@ -158,6 +177,12 @@ final class TopicReader implements AutoCloseable {
         for (int left = BLOCK_MESSAGES; left > 0 && !fetched.isEmpty(); left--) {
             var record = fetched.removeFirst();
             Entry entry = Entry.decode(record);
+            if (entry == null
+                    && !partition.equals(newest)
+                    && BatchHeaders.sequelOf(record).isPresent()) {
+                placed = false;
+                break;
+            }
             if (entry != null && entry.last().id() <= chain.lastId()) {
                 seenId = Math.max(seenId, entry.last().id());
             }
@@ -172,7 +197,7 @@ final class TopicReader implements AutoCloseable {
                 messages.bytes(entry.message());
             } else if (last == null) {
                 heldId = seenId;
-                onGap(new Probe(brokers, reading), entry);
+                onGap(entry);
                 return null;
             } else {
                 fetched.addFirst(record);
@@ -192,22 +217,28 @@ final class TopicReader implements AutoCloseable {
     }
 
     /** The offsets may have shifted under us, the stream have moved, or the record be a stranger's. The gap is real only if a fresh search ends at it too. */
-    private void onGap(Probe probe, Entry next) {
+    private void onGap(Entry next) {
         placed = false;
         if (next.offset() != gapOffset
-                || !brokers.listing().now().partition(stream).equals(partition)) {
+                || !brokers.listing().now().partition(stream).equals(newest)) {
             gapOffset = next.offset();
             return;
         }
         gapEnd = next.after();
         heldId = next.last().id();
-        if (probe.last(partition, next.offset()).isPresent()) {
-            throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
-                    + next.after().id());
+        try (var probe = new Probe(brokers)) {
+            TopicSeries series =
+                    TopicSeries.of(probe, brokers.listing().recent().series(stream));
+            if (probe.last(partition, next.offset()).isPresent()
+                    || series.trimmed().id() < next.after().id()) {
+                throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
+                        + next.after().id());
+            }
+            throw new RangeUnavailableException(
+                    stream,
+                    NodeMessage.Absence.TRIMMED,
+                    next.after().id(),
+                    series.stableTail().position().id());
         }
-        long lastId =
-                probe.tail(partition, probe.stableOffset(partition)).position().id();
-        throw new RangeUnavailableException(
-                stream, NodeMessage.Absence.TRIMMED, next.after().id(), lastId);
     }
 }

@@ -104,9 +104,9 @@ final class Topics {
                         topic, rules, (rule, actual) -> NEWER.contains(rule) && !actual.isOverridden(rule.setting())));
     }
 
-    /** Creates the topic in which a stream goes on from that ID, and returns its name. */
-    String move(String stream, long firstId) {
-        String topic = TopicListing.nameFrom(settings.name(stream), firstId);
+    /** Creates the topic in which a stream goes on, and returns its name. */
+    String move(TopicName name) {
+        String topic = name.toString();
         create(Map.of(topic, STREAM_RULES), Math.min(REPLICAS, knownBrokers().size()));
         if (!brokers.listing().now().has(topic)) {
             throw new TimeoutException("the brokers have yet to hear of " + topic);

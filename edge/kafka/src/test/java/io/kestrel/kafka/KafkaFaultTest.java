@@ -94,7 +94,7 @@ class KafkaFaultTest extends KafkaScenario {
                         > 3,
                 old.failures::toString);
 
-        assertThat(old.quorumRounds.get()).isEqualTo(1);
+        assertThat(old.quorumRounds.get()).isZero();
         assertThat(bus.generationOf(STREAM, TIMEOUT)).isEqualTo(2);
         publish(restored, 2_000);
         assertTopicIsHistoryThrough(2_000);

@@ -6,8 +6,8 @@ import io.kestrel.client.Chain;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.client.StreamReader;
 import io.kestrel.stream.Bookmarks;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +19,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No offset comes to have a later ID than it had, whatever a topic loses. */
 class KafkaLostTailTest extends LoneBrokerScenario {
@@ -73,40 +75,32 @@ class KafkaLostTailTest extends LoneBrokerScenario {
         assertThat(cursorOf("risk")).isEqualTo(100);
     }
 
-    @Test
-    void anOffsetStandsForNoLaterIdIfTheSenderIsRestoredAsTheTailIsLost() throws IOException {
-        register("risk");
-        long endOffset = publishATailWithSixFences();
-        loseThatTail();
-
-        try (var restored = new Leader(settings, STREAM, HISTORY, 2, 1, new GroupLog())) {
-            publish(restored.fence(), 400);
-        }
-        commitOffset("risk", endOffset);
-
-        assertThat(idBeforeFirstRecordOf("risk")).isLessThanOrEqualTo(200);
-    }
-
-    @Test
-    void anOffsetStandsForNoLaterIdIfTheRestoredSenderHasForgottenMoreThanItLeapsOver() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, 1", "1, 1800000000000000"})
+    void noOffsetOfALostTailSkipsHoweverMuchARestoredOrForcedSenderHasForgotten(long generation, long term)
+            throws IOException {
         register("risk");
         publishAndStop(1, 100);
         copy(topic + "-0");
         copy(TRANSACTION_LOG);
-        log.bookmarks.reserve(STREAM, Bookmarks.LEAP_OFFSETS + 20);
+        log.bookmarks.reserve(STREAM, 20_000);
         publishAndStop(2, 200);
         long endOffset = endOffset();
         loseThatTail();
 
-        try (var restored = new Leader(settings, STREAM, HISTORY, 2, 1, new GroupLog())) {
-            publish(restored.fence(), 400);
+        try (var recovered = new Leader(settings, STREAM, HISTORY, generation, term, new GroupLog())) {
+            publish(recovered.fence(), 30_000);
         }
         commitOffset("risk", endOffset);
 
-        long resumedAfter = idBeforeFirstRecordOf("risk");
-        KnownBug.expectFailure("K23", () -> assertThat(resumedAfter).isLessThanOrEqualTo(200));
-        bus.reset(STREAM, "risk", 200, TIMEOUT);
-        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(200);
+        // Where it is, it gets only repeats and is then stopped. Where it is sent, it misses nothing.
+        var closing = StockConsumer.firstAfter(200, kafka.bootstrap(), topic, groupOf("risk"));
+        assertThat(ByteBuffer.wrap(closing.value()).getLong(1)).isEqualTo(-1);
+        assertThat(closing.headers().lastHeader("kestrel-moved").value())
+                .asString()
+                .isEqualTo(bus.topicOf(STREAM, TIMEOUT));
+        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(100);
+        assertTopicIsHistoryThrough(30_000);
     }
 
     @Test

@@ -205,12 +205,14 @@ abstract class KafkaScenario {
         }
         assertThat(register("risk").consumers()).contains(new BusCall.Cursor("risk", 0));
         assertThat(leader.notes()).anyMatch(note -> note.contains("run kestrel confirm-consumers"));
+        assertThat(leader.awaitsConfirmedConsumers()).isTrue();
 
         commit("risk", 50);
         bus.confirmConsumers(STREAM, new Epoch(settings.cluster(), generation, term), TIMEOUT);
 
         await(() -> bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id() == 49, () -> "a deletion");
         assertThat(leader.notes()).noneMatch(note -> note.contains("confirm-consumers"));
+        assertThat(leader.awaitsConfirmedConsumers()).isFalse();
     }
 
     long offsetOfId(long id) {

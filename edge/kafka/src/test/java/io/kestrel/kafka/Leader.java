@@ -88,6 +88,11 @@ final class Leader implements Receiver.Session, AutoCloseable {
         return CompletableFuture.supplyAsync(receiver::alarms, loop).join();
     }
 
+    boolean awaitsConfirmedConsumers() {
+        return CompletableFuture.supplyAsync(receiver::awaitsConfirmedConsumers, loop)
+                .join();
+    }
+
     List<String> notes() {
         return receiver.notes();
     }

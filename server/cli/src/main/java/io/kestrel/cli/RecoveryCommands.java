@@ -25,6 +25,16 @@ import picocli.CommandLine.Parameters;
 final class RecoveryCommands {
     private RecoveryCommands() {}
 
+    private static void printStepsOnKafka(Cluster cluster) {
+        if (!cluster.config().kafka().isEmpty()) {
+            System.out.println(
+                    "Each of the recovered streams moves to a new topic with its next message. A stock consumer stops at the old"
+                            + " topic's last record, whose header kestrel-moved names the new one.");
+            System.out.println(
+                    "Nothing is deleted from Kafka until you have checked the consumers in status, and run confirm-consumers.");
+        }
+    }
+
     /** A command that runs while order management may be away. */
     abstract static class RecoveryCommand extends ClusterCommand {
         abstract void recover(Cluster cluster) throws IOException;
@@ -152,10 +162,7 @@ final class RecoveryCommands {
                         + (plan.losesData()
                                 ? ". The venue will be halted: repeat the changes that you need, and then run resume."
                                 : ""));
-                if (!cluster.config().kafka().isEmpty()) {
-                    System.out.println(
-                            "Nothing is deleted from Kafka until you have checked the consumers in status, and run confirm-consumers.");
-                }
+                printStepsOnKafka(cluster);
             }
         }
 
@@ -227,6 +234,7 @@ final class RecoveryCommands {
                 throw new IllegalArgumentException("nothing was changed; to go on, add --accept-data-loss");
             }
             survivor.admit();
+            printStepsOnKafka(cluster);
         }
     }
 }

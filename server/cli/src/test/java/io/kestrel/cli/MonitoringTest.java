@@ -182,7 +182,7 @@ class MonitoringTest {
         }
     }
 
-    private static long sum(Cluster cluster, String series) throws IOException {
+    static long sum(Cluster cluster, String series) throws IOException {
         return find("\n" + series + ".*", scrapeAll(cluster)).stream()
                 .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();

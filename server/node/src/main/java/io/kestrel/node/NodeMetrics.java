@@ -29,6 +29,7 @@ record NodeMetrics(Replica replica, Host host, Buffers buffers, Proposer propose
         out.add(Metric.STREAM_BUDGET_BYTES, pressures.budgetBytes);
         out.add(Metric.ALARM, "bus_unreadable", !routes.intakeTrouble().isEmpty());
         out.add(Metric.ALARM, "topic_broken", !routes.alarms().isEmpty());
+        out.add(Metric.ALARM, "consumers_unconfirmed", routes.all().stream().anyMatch(Route::awaitsConfirmedConsumers));
         out.add(Metric.QUEUE_ITEMS, "proposals", proposer.waiting());
         replica.measure(out);
         proposer.stopwatch().measure(out);

@@ -86,6 +86,10 @@ final class Route {
         return publishers.stream().allMatch(Publisher::knowsPressure);
     }
 
+    boolean awaitsConfirmedConsumers() {
+        return publishers.stream().anyMatch(Publisher::awaitsConfirmedConsumers);
+    }
+
     Stream<String> alarms() {
         return publishers.stream().flatMap(publisher -> publisher.alarms().stream());
     }

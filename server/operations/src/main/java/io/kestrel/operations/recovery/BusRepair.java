@@ -152,13 +152,14 @@ public final class BusRepair {
             throw new KestrelException("an earlier release would not find a new topic, so finish the upgrade first");
         }
         String old = kafka.topicOf(stream, TIMEOUT);
-        report.accept(stream + " goes on in the topic " + kafka.moveOn(stream, trimmedId, TIMEOUT)
-                + ". Move its stock consumers there. Keep " + old
-                + " until nobody needs its messages, which only a stock consumer can read now");
-        // Whatever keeps the first message back is named next.
+        kafka.moveOn(stream, trimmedId, TIMEOUT);
+        // Whatever keeps the first message back is named next. A restored or forced sender moves once more with it.
         Await.until(
                 TIMEOUT,
                 () -> kafka.call(new BusCall.Describe(stream), TIMEOUT).tail().id() > trimmedId);
+        report.accept(stream + " goes on in the topic " + kafka.topicOf(stream, TIMEOUT)
+                + ". Move its stock consumers there. Keep " + old
+                + " until nobody needs its messages, which only a stock consumer can read now");
     }
 
     private String stuck(String stream) throws IOException {
