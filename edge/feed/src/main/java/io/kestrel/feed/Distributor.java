@@ -49,6 +49,7 @@ public final class Distributor implements MarketData {
 
     final Upstream upstream;
     final Batch batch = new Batch();
+    final Delays delays;
 
     private final LongSupplier clockNs;
     private final Executor loop;
@@ -65,7 +66,7 @@ public final class Distributor implements MarketData {
     private long keptBytes;
     private long gaps;
 
-    /** How long the subscriber whose turn is next has waited. */
+    /** How long the subscriber whose turn is next has waited, or recent updates if that is longer. */
     private volatile long waitNs;
 
     /** Only for the loop that posts. */
@@ -85,6 +86,7 @@ public final class Distributor implements MarketData {
         this.sliceNs = sliceNs;
         this.mostKeptBytes = mostKeptBytes;
         nowNs = clockNs.getAsLong();
+        delays = new Delays(nowNs);
     }
 
     @Override
@@ -132,6 +134,7 @@ public final class Distributor implements MarketData {
     boolean poll(long turnNs) {
         if (posts.isEmpty() && due.isEmpty() && full.isEmpty()) {
             nowNs = turnNs;
+            waitNs = delays.meanNs(nowNs);
             return false;
         }
         nowNs = clockNs.getAsLong();
@@ -145,7 +148,7 @@ public final class Distributor implements MarketData {
             next.serve(nowNs);
             nowNs = clockNs.getAsLong();
         }
-        waitNs = due.isEmpty() ? 0 : nowNs - due.element().queuedNs;
+        waitNs = Math.max(delays.meanNs(nowNs), due.isEmpty() ? 0 : nowNs - due.element().queuedNs);
         return !posts.isEmpty() || !due.isEmpty() || isLookDue();
     }
 

@@ -35,6 +35,11 @@ final class Interest {
         return next < topic.end();
     }
 
+    /** That of the oldest update that it has yet to be sent, or zero. */
+    long ageNs(long nowNs) {
+        return isBehind() ? nowNs - topic.get(Math.max(next, topic.first())).timeNs() : 0;
+    }
+
     void wake() {
         if (!queued) {
             queued = true;

@@ -27,7 +27,7 @@ public final class Market {
     /** A process that is further behind than this is not ready. */
     private static final long BEHIND_NS = 1_000_000_000;
 
-    /** Once subscribers wait this long for their turn, updates are cut less often and cover more. */
+    /** Once updates wait this long to be sent, they are cut less often and cover more. */
     private static final long CROWDED_NS = 20_000_000;
 
     private static final long PACE_NS = 500_000;
@@ -103,7 +103,7 @@ public final class Market {
         }
         return readingNs > sendingNs
                 ? "it is " + readingNs / 1_000_000 + " ms behind matching, or sees no leader there"
-                : "subscribers wait " + sendingNs / 1_000_000 + " ms for their turn";
+                : "updates wait " + sendingNs / 1_000_000 + " ms to be sent, as there are too many subscribers";
     }
 
     /** Any thread may ask. */
@@ -161,7 +161,7 @@ public final class Market {
 
     private void publish(long nowNs) {
         long waitNs = sendingLagNs();
-        long leastIntervalNs = waitNs < CROWDED_NS ? 0 : Math.min(waitNs / 2, Channel.LEVELS.intervalNs);
+        long leastIntervalNs = waitNs < CROWDED_NS ? 0 : Math.min(waitNs / 2, Channel.TICKER.intervalNs);
         rounds.forEach((channel, round) -> {
             if (!round.changed.isEmpty()
                     && nowNs - round.publishedNs >= Math.max(channel.intervalNs, leastIntervalNs)) {

@@ -41,7 +41,11 @@ final class Subscriber implements MarketData.Subscriptions {
     private final Queue<Interest> due = new ArrayDeque<>(1);
     private final Set<Interest> unasked = new LinkedHashSet<>();
     private int questions;
+
+    /** When its socket was last seen to have room, and to have none. */
     private long roomNs;
+
+    private long fullNs;
 
     /** Whether it is in one of the distributor's queues, and since when. */
     private boolean queued;
@@ -53,6 +57,7 @@ final class Subscriber implements MarketData.Subscriptions {
         this.outlet = outlet;
         this.memory = pool.new Share();
         this.roomNs = nowNs;
+        this.fullNs = nowNs;
     }
 
     @Override
@@ -110,21 +115,28 @@ final class Subscriber implements MarketData.Subscriptions {
             if (interest != null && isAlive(interest, nowNs, nowNs - roomNs > STALLED_NS)) {
                 due.add(interest);
             }
+            fullNs = nowNs;
             distributor.lookLater(this);
             return;
         }
         roomNs = nowNs;
         queued = false;
         Batch batch = distributor.batch;
+        long ageNs = 0;
         for (int left = due.size(); left > 0 && batch.hasRoom(); left--) {
             Interest interest = due.remove();
             interest.queued = false;
             if (isAlive(interest, nowNs, false)) {
+                ageNs = Math.max(ageNs, interest.ageNs(nowNs));
                 interest.collect(batch);
                 if (interest.isBehind()) {
                     interest.wake();
                 }
             }
+        }
+        if (ageNs > 0) {
+            // What it waited for its own socket is not the process's doing.
+            distributor.delays.add(Math.min(ageNs, nowNs - fullNs));
         }
         batch.sendTo(outlet);
         ask();
@@ -193,7 +205,7 @@ final class Subscriber implements MarketData.Subscriptions {
         } else if (stalled && topic.bytesFrom(interest.next) > STALLED_BYTES) {
             return "over " + STALLED_BYTES + " bytes are unread";
         }
-        return nowNs - topic.get(interest.next).timeNs() > MOST_AGE_NS ? "an update has been unread for 10 s" : null;
+        return interest.ageNs(nowNs) > MOST_AGE_NS ? "an update has been unread for 10 s" : null;
     }
 
     private static boolean hasMissed(Interest interest) {

@@ -26,6 +26,7 @@ class DistributorTest implements Upstream {
     private final List<Topic> topics = new ArrayList<>();
     private final List<Interest> askers = new ArrayList<>();
     private long nowNs;
+    private long writeNs = WRITE_NS;
     private int updates;
     private final Distributor distributor = new Distributor(
             this, () -> nowNs, Runnable::run, new MemoryPool(0), Distributor.BESIDE_ORDERS_NS, KEPT_BYTES);
@@ -65,6 +66,25 @@ class DistributorTest implements Upstream {
             assertThat(socket.writes).isEqualTo(2);
         });
         assertThat(keptBytes()).isZero();
+    }
+
+    @Test
+    void theLoopIsBehindWhenItsTurnsCarryTooLittleButNotWhenASocketDoes() {
+        Socket slow = subscriber("book");
+        slow.full = true;
+        publish(1, 10);
+        runForMs(2_020);
+        slow.full = false;
+        for (int ms = 0; ms < 100; ms++) {
+            runForMs(1);
+            assertThat(distributor.lagNs()).isLessThan(10_000_000);
+        }
+
+        // Each turn comes at once, and takes one of these.
+        writeNs = 20_000_000;
+        publish(100, Batch.BYTES);
+        runForMs(1_500);
+        assertThat(distributor.lagNs()).isBetween(1_400_000_000L, 1_500_000_000L);
     }
 
     @Test
@@ -214,7 +234,7 @@ class DistributorTest implements Upstream {
 
         @Override
         public void sendFrames(ByteBuf frames) {
-            nowNs += WRITE_NS;
+            nowNs += writeNs;
             writes++;
             Wire.messages(frames).forEach(this::note);
         }
