@@ -21,7 +21,7 @@ public record Identity(Scope scope, String subject, int serial) {
 
     /** Whether replicas must be told of its revocation. They take no trader's key, and none with an impossible subject. */
     public boolean reachesReplicas() {
-        return scope != Scope.TRADE && isSubject(subject);
+        return !scope.isOfAccount() && isSubject(subject);
     }
 
     /** Whether a process must know the revocations before it serves this key. */

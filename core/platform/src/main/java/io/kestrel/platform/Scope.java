@@ -13,5 +13,12 @@ public enum Scope {
     /** Be one of the cluster's own processes. */
     NODE,
     /** Read metrics over HTTP. It opens no link. */
-    METRICS
+    METRICS,
+    /** See the reports, balances and orders of the account that the key's subject names, beside its trader. */
+    WATCH;
+
+    /** Whether the subject is an account. Only gateways take such a key, and order management checks it at each logon. */
+    public boolean isOfAccount() {
+        return this == TRADE || this == WATCH;
+    }
 }

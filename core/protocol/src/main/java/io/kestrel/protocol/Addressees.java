@@ -12,12 +12,19 @@ public final class Addressees {
     // Bits of a result's first byte.
     private static final int NAMED = 1 << 3;
     private static final int TWO = 1 << 4;
-    static final int HEAD_BITS = NAMED | TWO;
+    private static final int INDIRECT = 1 << 6;
+    static final int HEAD_BITS = NAMED | TWO | INDIRECT;
 
-    /** The group of the request that caused the result, or 0 while the matching group has heard only from group 1. */
+    /** The group of the result's account, or 0 while the matching group has heard only from group 1. */
     public int group;
 
     public long back;
+
+    /** The result's account did not send what has its sequence: a stop was triggered, or the venue has acted. */
+    public boolean indirect;
+
+    /** Only in an indirect result: as {@link #makerLag}, for {@link #group}. */
+    public long lag;
 
     /** The maker's group if it is another, or else 0. */
     public int makerGroup;
@@ -31,6 +38,10 @@ public final class Addressees {
         return (head & NAMED) != 0;
     }
 
+    static boolean isIndirect(int head) {
+        return (head & INDIRECT) != 0;
+    }
+
     /** Looks only as far into an encoded result as it must. */
     static boolean include(int wanted, DirectBuffer messages, int offset, int length) {
         int head = length < 3 ? 0 : messages.getByte(offset);
@@ -42,7 +53,8 @@ public final class Addressees {
     }
 
     /** Writes a result's first byte, with this one's bits added to {@code head}, and then these fields. */
-    void write(int head, Writer out) {
+    void write(int ownHead, Writer out) {
+        int head = indirect ? ownHead | INDIRECT : ownHead;
         if (group == 0) {
             out.u8(head);
         } else if (makerGroup == 0) {
@@ -51,6 +63,9 @@ public final class Addressees {
             out.u8(head | NAMED | TWO).u8(group).u8(makerGroup);
             out.varint(back).varint(makerBack).varint(makerLag);
         }
+        if (indirect && group != 0) {
+            out.varint(lag);
+        }
     }
 
     /** Reads from the start of a result, and returns its first byte. */
@@ -58,6 +73,8 @@ public final class Addressees {
         int head = in.u8();
         group = 0;
         makerGroup = 0;
+        lag = 0;
+        indirect = isIndirect(head);
         if ((head & NAMED) != 0) {
             boolean two = (head & TWO) != 0;
             group = in.u8();
@@ -65,6 +82,7 @@ public final class Addressees {
             back = in.varint();
             makerBack = two ? in.varint() : 0;
             makerLag = two ? in.varint() : 0;
+            lag = indirect ? in.varint() : 0;
         }
         return head;
     }

@@ -1,7 +1,7 @@
 package io.kestrel.protocol;
 
 /**
- * A message of an orders stream that is no request. It has a sequence and a receipt like one, and no result. Before its fifth
+ * A message of an orders stream that is no request. It has a sequence and a receipt like one. Before its fifth
  * rules, a matching group passes over it.
  */
 public sealed interface Directive {
@@ -34,6 +34,20 @@ public sealed interface Directive {
     /** Has the effect of {@link #PROTECTED} on an account's earlier orders. */
     @Tag(2 << 3 | TAG_BITS)
     record Protect(int account, long throughRequest) implements Directive {}
+
+    // These come only from the first order-management group, so they need no versions.
+
+    /** A reference of zero leaves the one that the book has. Orders that are beyond the new {@link Band} are cancelled. */
+    @Tag(3 << 3 | TAG_BITS)
+    record SetBand(int instrument, int bps, long reference) implements Directive {}
+
+    /** The end of an auction uncrosses the book, as soon as no state bars that. */
+    @Tag(4 << 3 | TAG_BITS)
+    record SetPhase(int instrument, Phase phase) implements Directive {}
+
+    /** Cancels every order of an instrument. */
+    @Tag(5 << 3 | TAG_BITS)
+    record ClearBook(int instrument) implements Directive {}
 
     /** Looks at a message of an orders stream without reading it. */
     static boolean isOne(Reader message) {

@@ -24,6 +24,15 @@ public class FlatRequest extends RequestContent {
         return head >>> 3 & 3;
     }
 
+    /** Whether it has options, an expiry or a stop price. */
+    public final boolean hasTerms() {
+        return (options | expiryMs | stopPrice) != 0;
+    }
+
+    public final boolean isMarket() {
+        return (options & Request.MARKET) != 0;
+    }
+
     /** Whether its deadline is before the time of a log entry. */
     public final boolean isLateAt(long timeMs) {
         return deadlineMs != 0 && deadlineMs < timeMs;
@@ -61,6 +70,9 @@ public class FlatRequest extends RequestContent {
         makerRate = 0;
         takerRate = 0;
         deadlineMs = 0;
+        options = 0;
+        expiryMs = 0;
+        stopPrice = 0;
         int first = from[start] & 0xFF;
         return (first & ~allowed) == Request.PREFIX ? readUsualPrefix(from, start, first) : start;
     }

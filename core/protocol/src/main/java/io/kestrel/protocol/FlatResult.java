@@ -8,6 +8,8 @@ public final class FlatResult {
     public static final int MISSED = Result.Kind.MISSED.ordinal();
     public static final int AMENDED = Result.Kind.AMENDED.ordinal();
 
+    private static final int REASONS = CancelReason.values().length;
+
     public int kind;
     public long sequence;
     public int instrument;
@@ -15,6 +17,12 @@ public final class FlatResult {
     public long request;
     public long quantity;
     public long timeMs;
+
+    /** See {@link Addressees#indirect}. */
+    public boolean indirect;
+
+    /** The code of a {@link CancelReason}. */
+    public int reason;
 
     /** Set only by an amend, which also sets the price. */
     public long open;
@@ -28,6 +36,7 @@ public final class FlatResult {
     public long price;
     public long makerRate;
     public long takerRate;
+    public boolean auction;
 
     /**
      * Reads the fields that follow the addressees, which {@link FlatRequest#PADDING_BYTES} follow in turn. Returns false
@@ -35,6 +44,7 @@ public final class FlatResult {
      */
     public boolean read(int head, byte[] from, int start, int end) {
         kind = head & 3;
+        indirect = Addressees.isIndirect(head);
         long wide = Varints.wideWordAt(from, start);
         int length = Varints.wideBytes(wide);
         int spare = Long.BYTES - length;
@@ -55,6 +65,7 @@ public final class FlatResult {
 
         if (kind == FILL) {
             takerBuys = head >>> 2 & 1;
+            auction = (head & 0x80) != 0;
             word = Varints.wordAt(from, at += length);
             spare |= Integer.BYTES - (length = Varints.bytes(word));
             makerAccount = Varints.decode(word);
@@ -80,7 +91,14 @@ public final class FlatResult {
         }
         makerRate = 0;
         takerRate = 0;
-        return spare >= 0 && (at == end || (at < end && kind == FILL && readRates(from, at, end)));
+        reason = 0;
+        return spare >= 0
+                && (at == end || (at < end && (kind == FILL ? readRates(from, at, end) : readReason(from, at, end))));
+    }
+
+    private boolean readReason(byte[] from, int at, int end) {
+        reason = from[at] & 0xFF;
+        return kind == CANCELLED && at + 1 == end && reason < REASONS;
     }
 
     private boolean readRates(byte[] from, int start, int end) {
@@ -94,7 +112,7 @@ public final class FlatResult {
         return Math.max(at - start, takerBytes) <= Integer.BYTES && at + takerBytes == end;
     }
 
-    @EveryField(of = Result.class, except = "to")
+    @EveryField(of = Result.class)
     public void set(Result result) {
         kind = result.kind.ordinal();
         sequence = result.sequence;
@@ -110,5 +128,8 @@ public final class FlatResult {
         price = result.price;
         makerRate = result.makerRate;
         takerRate = result.takerRate;
+        auction = result.auction;
+        reason = result.reason.ordinal();
+        indirect = result.to.indirect;
     }
 }

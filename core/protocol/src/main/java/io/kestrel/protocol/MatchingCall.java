@@ -16,4 +16,8 @@ public sealed interface MatchingCall {
     /** This order-management group has called the leader, although its orders stream is empty. */
     @Tag(123)
     record Meet(int omsGroup) implements MatchingCall {}
+
+    /** Brings the log's time to a group without orders coming in, so that those with an expiry end. */
+    @Tag(124)
+    record Expire() implements MatchingCall {}
 }

@@ -170,6 +170,10 @@ public sealed interface OmsCall {
     @Tag(140)
     record GetFees(int account) implements Query {}
 
+    /** Where a watch key's reports would start. Answered with {@link OmsReply.Watch}. */
+    @Tag(141)
+    record GetWatch(int account, int keySerial) implements Query {}
+
     /** Answered with {@link OmsReply.OpenOrders}. */
     @Tag(19)
     record GetOpenOrders(int account, long afterRequest) implements Query {}

@@ -121,6 +121,46 @@ public sealed interface OmsChange {
     @Tag(140)
     record SetFees(int account, List<FeeRates> rates) implements OmsChange, SinceRules5 {}
 
+    /** A setting of one listed instrument. Every group keeps it, and the first group tells matching. */
+    sealed interface OfMarket extends OmsChange, SinceRules5 {
+        int instrument();
+
+        /** Whether a listing shows this change, as far as it can. */
+        default boolean holdsIn(OmsReply.Listing listing) {
+            MarketRules rules = listing.rules();
+            return !(this instanceof SetSizes sizes && !sizes.sizes().equals(rules.sizes()))
+                    && !(this instanceof SetBand band && band.bps() != rules.bandBps())
+                    && !(this instanceof SetPhase phase && phase.phase() != rules.phase());
+        }
+    }
+
+    /** For orders and amends that are admitted from now on. */
+    @Tag(141)
+    record SetSizes(int instrument, Sizes sizes) implements OfMarket {}
+
+    /** See {@link Directive.SetBand}. The reference counts ticks. */
+    @Tag(142)
+    record SetBand(int instrument, int bps, long reference) implements OfMarket {}
+
+    @Tag(143)
+    record SetPhase(int instrument, Phase phase) implements OfMarket {}
+
+    /** Cancels the orders of every group's accounts. */
+    @Tag(144)
+    record ClearBook(int instrument) implements OfMarket {}
+
+    /** Retires an instrument for good and cancels its orders. Another listing may then take its symbol. */
+    @Tag(145)
+    record Delist(int instrument) implements OfMarket {}
+
+    /** Whether traders get a {@link Report.Kind#TRANSFERRED} for each movement. It is off at first, since clients of 0.4.0 cannot read one. */
+    @Tag(146)
+    record ReportTransfers(boolean on) implements OmsChange, SinceRules5 {}
+
+    /** Lists an instrument and halts it, in one step. It leaves one that is listed already as it is. */
+    @Tag(147)
+    record ListClosed(Instrument instrument) implements OmsChange, SinceRules5 {}
+
     /** The same for changes that overwrite each other, and empty for one that only adds. Machines store its fingerprint. */
     default Optional<String> setting() {
         if (this instanceof SetTrading trading) {
@@ -133,11 +173,24 @@ public sealed interface OmsChange {
             return Optional.of("capacity " + capacity.table().label());
         } else if (this instanceof SetFees fees) {
             return Optional.of("fees " + fees.account());
+        } else if (this instanceof SetSizes sizes) {
+            return Optional.of("sizes " + sizes.instrument());
+        } else if (this instanceof SetBand band) {
+            return Optional.of("band " + band.instrument());
+        } else if (this instanceof SetPhase phase) {
+            return Optional.of("phase " + phase.instrument());
+        } else if (this instanceof ClearBook clear) {
+            return Optional.of("clear " + clear.instrument());
+        } else if (this instanceof Delist delist) {
+            return Optional.of("delist " + delist.instrument());
+        } else if (this instanceof ReportTransfers) {
+            return Optional.of("transfer reports");
         } else if (this instanceof SetSupplyCap) {
             return Optional.of("supply cap");
         } else if (this instanceof ClearAlarm) {
             return Optional.of("alarms");
         } else if (this instanceof Transfer
+                || this instanceof ListClosed
                 || this instanceof ListInstruments
                 || this instanceof CopyListings
                 || this instanceof AddAsset

@@ -41,7 +41,8 @@ public sealed interface OmsReply {
             long skippedItems,
             long strayResults,
             @Since(4) long nextAuditNumber,
-            @Since(5) List<Matching> matching)
+            @Since(5) List<Matching> matching,
+            @Since(5) boolean reportsTransfers)
             implements OmsReply {}
 
     /**
@@ -79,9 +80,10 @@ public sealed interface OmsReply {
             TradingState state,
             Pressure pressure,
             @Since(2) Terms terms,
-            @Since(5) List<TradingState> overruled) {
+            @Since(5) List<TradingState> overruled,
+            @Since(5) MarketRules rules) {
         public Listing(Instrument instrument, TradingState state, Pressure pressure) {
-            this(instrument, state, pressure, Terms.PLAIN, List.of());
+            this(instrument, state, pressure, Terms.PLAIN, List.of(), MarketRules.NONE);
         }
 
         /** What applies while the venue is open. */
@@ -110,6 +112,10 @@ public sealed interface OmsReply {
     /** The rates that an account's next order would have, and whether they are its {@code own} or the default. */
     @Tag(140)
     record Fees(FeeRates rates, boolean own) implements OmsReply {}
+
+    /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. */
+    @Tag(141)
+    record Watch(Outcome outcome, long lastRequest, long lastReport, long streamId) implements OmsReply {}
 
     /** One account's holding of one asset. */
     record Balance(int account, int asset, long available, long frozen) {}

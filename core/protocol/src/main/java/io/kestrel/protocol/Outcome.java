@@ -38,7 +38,12 @@ public enum Outcome {
     /** A refusal: an order, or an amend that counts as one, has come after its deadline. */
     EXPIRED,
     /** A refusal: a cancel or reduce has come after its deadline, and has no open order to act on. */
-    NOT_OPEN;
+    NOT_OPEN,
+    // Refusals by the instrument's Sizes.
+    TOO_SMALL,
+    TOO_LARGE,
+    /** A refusal: the request's options, stop price or expiry do not go with its action or its time in force. */
+    INVALID_OPTIONS;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

@@ -20,7 +20,7 @@ public final class Report {
     /** A resend of one of an account's latest this many requests gets its original answer. */
     public static final int RESEND_WINDOW = 64;
 
-    /** What is reported. The first six kinds and {@link #AMENDED} are numbered. */
+    /** What is reported. The first six kinds, {@link #AMENDED} and {@link #TRANSFERRED} are numbered. */
     public enum Kind {
         /** Has request, group and sequence. */
         ACCEPTED,
@@ -45,11 +45,15 @@ public final class Report {
         /** Order management has ended the session of this token: token and outcome. */
         SESSION_ENDED,
         /** Has the order's fields as amended, the quantity taken off or else 0, and cause. */
-        AMENDED;
+        AMENDED,
+        /** A deposit or a withdrawal: asset and units. */
+        TRANSFERRED,
+        /** For account 0, which stands for all: an instrument's own state and its phase, or for instrument 0 the venue's state. */
+        MARKET;
 
         /** Whether a report of this kind has a number, and is sent again to a trader who missed it. */
         public boolean isNumbered() {
-            return ordinal() <= MISSED.ordinal() || this == AMENDED;
+            return ordinal() <= MISSED.ordinal() || this == AMENDED || this == TRANSFERRED;
         }
     }
 
@@ -61,7 +65,7 @@ public final class Report {
     /** Consecutive from 1 for each account. Zero in the kinds that are not numbered. */
     @Wire(
             at = 5,
-            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED"})
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED", "TRANSFERRED"})
     public long number;
     /** The request that is answered or missed, or that entered the order. */
     @Wire(
@@ -94,7 +98,7 @@ public final class Report {
 
     @Wire(
             at = 12,
-            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED", "MISSED"})
+            in = {"FILL", "CANCELLED", "REDUCED", "AMENDED", "MISSED", "MARKET"})
     public int instrument;
 
     @Head(
@@ -171,7 +175,7 @@ public final class Report {
      */
     @Wire(
             at = 20,
-            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED"},
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "MISSED", "AMENDED", "TRANSFERRED", "MARKET"},
             presence = ENDS_IF_ZERO,
             size = WIDE)
     public long timeMs;
@@ -190,6 +194,22 @@ public final class Report {
     /** The asset that the fill brought, or for a rebate the one that it paid. Zero if there is no fee. */
     @Wire(at = 26, in = "FILL", presence = ADDED)
     public int feeAsset;
+
+    @Wire(at = 27, in = "CANCELLED", presence = ADDED)
+    public CancelReason reason = CancelReason.REQUESTED;
+
+    @Wire(at = 28, in = "TRANSFERRED")
+    public int asset;
+
+    /** Negative for a withdrawal. */
+    @Wire(at = 29, in = "TRANSFERRED", converted = true)
+    public long units;
+
+    @Wire(at = 30, in = "MARKET")
+    public TradingState state = TradingState.OPEN;
+
+    @Wire(at = 31, in = "MARKET")
+    public Phase phase = Phase.CONTINUOUS;
 
     public TradeId tradeId() {
         return new TradeId(generation, group, resultId);
@@ -213,6 +233,14 @@ public final class Report {
 
     void priceFromWire(long better) {
         price = buy ? orderPrice - better : orderPrice + better;
+    }
+
+    long unitsToWire() {
+        return Varints.zigzag(units);
+    }
+
+    void unitsFromWire(long sent) {
+        units = Varints.unzigzag(sent);
     }
 
     long feeToWire() {
@@ -246,6 +274,9 @@ public final class Report {
                     case REFUSED, LOGIN_REFUSED, SESSION_ENDED -> answer;
                     case FILL -> order + " price=" + price + (maker ? " maker" : " taker");
                     case CANCELLED, REDUCED, AMENDED -> order + " cause=" + cause;
+                    case TRANSFERRED -> " asset=" + asset + " units=" + units;
+                    case MARKET ->
+                        (" instrument=" + instrument + " state=" + state + " phase=" + phase).toLowerCase(Locale.ROOT);
                     case MISSED -> " instrument=" + instrument;
                     case RESENT -> " request=" + request + answer + position;
                     case MISNUMBERED -> " request=" + request + answer + " last_request=" + lastRequest;
@@ -253,6 +284,7 @@ public final class Report {
                         " session=" + session + " last_request=" + lastRequest + " last_report=" + lastReport;
                 }
                 + (timeMs == 0 ? "" : " time_ms=" + timeMs + (kind == Kind.FILL ? " trade_id=" + tradeId() : ""))
-                + (fee == 0 ? "" : " fee=" + fee + " fee_asset=" + feeAsset);
+                + (fee == 0 ? "" : " fee=" + fee + " fee_asset=" + feeAsset)
+                + (reason == CancelReason.REQUESTED ? "" : " reason=" + reason.label());
     }
 }

@@ -27,6 +27,18 @@ public final class Request {
     public static final int HAS_DEADLINE = 1 << 3;
     public static final int HAS_RATES = 1 << 7;
 
+    /** The options, the expiry and the stop price. */
+    public static final int HAS_TERMS = 7 << 4;
+
+    /** In {@link #options}: the code of a {@link SelfTrade}. */
+    public static final int SELF_TRADE = 3;
+
+    /** In {@link #options}: the order trades at any price within the band. A buy's {@link #price} is then its cash. */
+    public static final int MARKET = 4;
+
+    /** The number of a mass cancel that order management sends for an operator. That of cancel-on-disconnect is 0. */
+    public static final long BY_OPERATOR = -1;
+
     /** With {@link #takerRate}: the order's fees, in millionths. Only order management may set them. */
     @Prefix(at = 1, bit = 7, signed = true)
     public int makerRate;
@@ -37,6 +49,17 @@ public final class Request {
     /** The last time at which it may be carried out, or zero for any. Beyond the gateway it is the Unix time of the log that it enters. */
     @Prefix(at = 3, bit = 3)
     public long deadlineMs;
+
+    @Prefix(at = 4, bit = 4)
+    public int options;
+
+    /** The Unix time from which the order no longer trades, and is cancelled. Zero for never. */
+    @Prefix(at = 5, bit = 5)
+    public long expiryMs;
+
+    /** Unless it is zero, the order waits out of sight until the last trade is at this price, or above for a buy and below for a sell. */
+    @Prefix(at = 6, bit = 6)
+    public long stopPrice;
 
     @Wire(at = 1)
     public int account;
@@ -92,6 +115,10 @@ public final class Request {
     /** Whether it has a price, a quantity and a time in force. An amend's is {@code POST} if it must not take. */
     public boolean hasPrice() {
         return entersOrder() || action == Action.AMEND;
+    }
+
+    public boolean isMarket() {
+        return (options & MARKET) != 0;
     }
 
     public boolean hasTarget() {

@@ -46,6 +46,10 @@ public final class Result {
     @Head(bit = 2, in = "FILL")
     public boolean takerBuys;
 
+    /** Fills only: both orders were resting, and the price may be neither's. The buyer stands in the taker's place. */
+    @Head(bit = 7, in = "FILL")
+    public boolean auction;
+
     @Wire(at = 5, in = "FILL")
     public int makerAccount;
 
@@ -82,9 +86,12 @@ public final class Result {
     @Wire(at = 14, in = "FILL", presence = ADDED)
     public long takerRate;
 
+    @Wire(at = 15, in = "CANCELLED", presence = ADDED)
+    public CancelReason reason = CancelReason.REQUESTED;
+
     /** The last sequence that one of its addressees had been given when it arose. */
     public long sequenceFor(int omsGroup) {
-        return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : 0));
+        return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : to.lag));
     }
 
     public void write(Writer out) {

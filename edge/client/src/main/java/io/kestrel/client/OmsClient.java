@@ -67,6 +67,16 @@ public final class OmsClient {
         confirm(new OmsChange.SetTrading(change.instrument(), change.state()));
     }
 
+    /** Waits until an instrument's matching group has carried out all that this group has sent it so far. */
+    public void awaitMatching(int instrument) {
+        List<String> awaited = new TradingChange(this, new OmsChange.SetTrading(instrument, TradingState.OPEN))
+                .unconfirmedAfter(timeout);
+        if (!awaited.isEmpty()) {
+            throw new KestrelException("still waiting for " + awaited.get(0) + " after " + timeout.toSeconds()
+                    + " s. It makes the change when it is back");
+        }
+    }
+
     private void confirm(OmsChange.SetTrading change) {
         TradingChange pending = new TradingChange(this, change);
         TradingState outcome = pending.outcome(timeout);

@@ -3,7 +3,6 @@ package io.kestrel.client;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -114,7 +113,7 @@ public final class RevokedKeys implements Caller.Answer {
             ask();
             return;
         }
-        keys.stream().filter(key -> key.scope() != Scope.TRADE).forEach(revoked::add);
+        keys.stream().filter(key -> !key.scope().isOfAccount()).forEach(revoked::add);
         count = skip() + keys.size();
         last = keys.isEmpty() ? null : keys.get(keys.size() - 1);
         if (page.more()) {

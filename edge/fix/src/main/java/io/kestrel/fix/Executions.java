@@ -2,6 +2,7 @@ package io.kestrel.fix;
 
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
@@ -19,6 +20,7 @@ import quickfix.field.OrdStatus;
 import quickfix.field.OrderID;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.SecondaryExecID;
+import quickfix.field.Text;
 
 /**
  * Turns numbered reports into messages, and keeps the tickets up to date. Whether a report gives a message depends only
@@ -36,6 +38,7 @@ record Executions(Tickets tickets, Replies replies) {
             case FILL -> onFill(report);
             case CANCELLED -> onCancelled(report);
             case REDUCED, AMENDED -> onAmended(report);
+            case TRANSFERRED -> null;
             default -> throw new IllegalStateException("a FIX session never resends, but was sent " + report);
         };
     }
@@ -157,9 +160,12 @@ record Executions(Tickets tickets, Replies replies) {
             tickets.put(cause);
             return caused(replies.execution(cause, ExecType.REPLACED, report), cause);
         }
-        order.end(OrdStatus.CANCELED);
+        boolean expired = report.reason == CancelReason.EXPIRED;
+        order.end(expired ? OrdStatus.EXPIRED : OrdStatus.CANCELED);
         keep(order);
-        return caused(replies.execution(order, ExecType.CANCELED, report), finish(cause));
+        Message ended = replies.execution(order, expired ? ExecType.EXPIRED : ExecType.CANCELED, report);
+        ended.setString(Text.FIELD, report.reason.label());
+        return caused(ended, finish(cause));
     }
 
     private Message onAmended(Report report) {
@@ -236,7 +242,8 @@ record Executions(Tickets tickets, Replies replies) {
             case INSUFFICIENT_FUNDS, RATE_LIMITED, TOO_MANY_ORDERS -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
             case EXPIRED -> OrdRejReason.STALE_ORDER;
             case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
-            case INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
+            case INVALID_OPTIONS -> OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
+            case INVALID_QUANTITY, TOO_SMALL, TOO_LARGE -> OrdRejReason.INCORRECT_QUANTITY;
             default -> OrdRejReason.OTHER;
         };
     }

@@ -39,12 +39,28 @@ record JsonReplies(Listings listings, boolean folds) {
         if (report.kind.isNumbered()) {
             cursor(json, "report", report.number, streamId).putTime(report.timeMs);
         }
-        json.put("request", report.request);
+        if (report.kind != Report.Kind.TRANSFERRED && report.kind != Report.Kind.MARKET) {
+            json.put("request", report.request);
+        }
         return switch (report.kind) {
             case ACCEPTED -> place(json, report);
             case REFUSED -> json.put("outcome", report.outcome);
             case FILL -> fill(json, report);
-            case CANCELLED, REDUCED, AMENDED -> execution(json, report).put("cause", report.cause);
+            case CANCELLED -> execution(json, report).put("cause", report.cause).put("reason", report.reason);
+            case REDUCED, AMENDED -> execution(json, report).put("cause", report.cause);
+            case TRANSFERRED ->
+                asset(json, listings.asset(report.asset))
+                        .put("units", Long.toString(report.units))
+                        .put("amount", listings.asset(report.asset).amount(report.units));
+            case MARKET ->
+                (report.instrument == 0
+                                ? json
+                                : json.put(
+                                                "symbol",
+                                                listings.of(report.instrument).symbol())
+                                        .put("phase", report.phase))
+                        .put("state", report.state)
+                        .putTime(report.timeMs);
             case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
             case RESENT -> place(json.put("outcome", report.outcome), report);
             case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);

@@ -25,6 +25,9 @@ final class Addresser {
     private boolean named;
     private long blockAfterId;
 
+    /** Of the block's group. It is stored when the block ends. */
+    private long lastResultId;
+
     Addresser(Memory memory, Outbox results) {
         this.results = results;
         lastResults = memory.array(Addressees.MAX_GROUP + 1);
@@ -40,12 +43,24 @@ final class Addresser {
         group = omsGroup;
         named = naming.get(0) != 0;
         blockAfterId = results.lastId();
+        lastResultId = lastResults.get(group);
+    }
+
+    /** Begins what no group has asked for, and returns the sequence of its results, for {@link #endBlock} too. */
+    long beginUnasked(long lastSequence) {
+        beginBlock(1);
+        if (named) {
+            group = 0;
+            lastResultId = 0;
+        }
+        return named ? lastSequence : lastSequences.get(1);
     }
 
     void endBlock(long lastSequence) {
         lastSequences.set(group, lastSequence);
-        if (results.lastId() > blockAfterId) {
-            lastResults.set(group, results.lastId());
+        long lastId = named ? lastResultId : results.lastId();
+        if (lastId > blockAfterId) {
+            lastResults.set(group, lastId);
         }
     }
 
@@ -68,7 +83,7 @@ final class Addresser {
         }
     }
 
-    /** Every result of a block concerns the block's group. */
+    /** A result concerns the block's group, unless it is indirect. */
     void write(Result result) {
         if (named) {
             address(result);
@@ -79,16 +94,31 @@ final class Addresser {
 
     private void address(Result result) {
         Addressees to = result.to;
-        to.group = group;
-        long previousId = results.lastId();
-        to.back = previousId > blockAfterId ? 1 : previousId + 1 - lastResults.get(group);
-        int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : group;
-        to.makerGroup = makerGroup == group ? 0 : makerGroup;
-        if (makerGroup != group) {
-            to.makerBack = previousId + 1 - lastResults.get(makerGroup);
-            to.makerLag = result.sequence - lastSequences.get(makerGroup);
-            lastResults.set(makerGroup, previousId + 1);
+        to.group = to.indirect ? groupOf(result.account) : group;
+        to.back = link(to.group);
+        to.lag = lag(to.group, result);
+        int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : to.group;
+        to.makerGroup = makerGroup == to.group ? 0 : makerGroup;
+        if (to.makerGroup != 0) {
+            to.makerBack = link(makerGroup);
+            to.makerLag = lag(makerGroup, result);
         }
+    }
+
+    /** Makes the next result a group's last, and returns the distance from the one before. */
+    private long link(int addressee) {
+        long id = results.lastId() + 1;
+        long before = addressee == group ? lastResultId : lastResults.get(addressee);
+        if (addressee == group) {
+            lastResultId = id;
+        } else {
+            lastResults.set(addressee, id);
+        }
+        return id - before;
+    }
+
+    private long lag(int addressee, Result result) {
+        return addressee == group ? 0 : result.sequence - lastSequences.get(addressee);
     }
 
     int groupOf(int account) {

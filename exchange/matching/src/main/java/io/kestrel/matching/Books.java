@@ -50,12 +50,23 @@ final class Books extends Slab {
         return (int) books.key1(book);
     }
 
-    /** Every book, by rising instrument. None is ever removed, so they are numbered from 1. */
+    /** The hidden book in which an instrument's stops wait, by their stop prices. */
+    int openStopBook(int instrument) {
+        int book = books.findOrInsert(instrument, 1);
+        growBytes((long) side(book + 1, false) * SIDE_BYTES);
+        return book;
+    }
+
+    boolean holdsStops(int book) {
+        return books.key2(book) != 0;
+    }
+
+    /** Every book, by rising instrument, and its stops after it. None is ever removed, so they are numbered from 1. */
     IntStream byInstrument() {
         return IntStream.rangeClosed(1, books.size())
-                .map(this::instrument)
+                .mapToLong(book -> 2 * books.key1(book) + books.key2(book))
                 .sorted()
-                .map(this::find);
+                .mapToInt(key -> books.find(key >> 1, key & 1));
     }
 
     private int findOrOpen(int instrument) {

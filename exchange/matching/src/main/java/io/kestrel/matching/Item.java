@@ -1,5 +1,6 @@
 package io.kestrel.matching;
 
+import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.FlatRequest;
 import io.kestrel.protocol.TimeInForce;
 
@@ -32,6 +33,9 @@ final class Item extends FlatRequest {
     long key;
     int node;
 
+    /** It stands for an order that its account has not just sent. See {@link Addressees#indirect}. */
+    boolean indirect;
+
     /** One or zero, to be used without a jump. */
     int mayRest() {
         return (1 << GTC | 1 << POST) >>> tif() & 1;
@@ -43,20 +47,29 @@ final class Item extends FlatRequest {
     }
 
     /** For an amend that has taken its target out of the book, to enter it again under its own number. */
-    void becomeTarget(int targetSide, long open, int ownPile) {
+    void becomeTarget(int targetSide, long open, int piles) {
         makeNew();
         number = target;
         quantity = open;
-        side = targetSide;
-        key = Books.key(side, price);
         bucket = targetBucket;
-        pile = ownPile;
-        node = Queues.NO_LEAF;
+        moveTo(targetSide, price, piles);
     }
 
     /** For an order that is to trade what it can, and not rest. */
     void makeImmediate() {
-        head += (IOC - tif()) << 3;
+        setTif(IOC);
+    }
+
+    void setTif(int tif) {
+        head += (tif - tif()) << 3;
+    }
+
+    /** For an order that is to rest in another place than was looked up. */
+    void moveTo(int otherSide, long sortedBy, int piles) {
+        side = otherSide;
+        key = Books.key(side, sortedBy);
+        pile = Owners.pile(account, book(), piles);
+        node = Queues.NO_LEAF;
     }
 
     int book() {

@@ -1,10 +1,9 @@
 package io.kestrel.matching;
 
-import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import io.kestrel.state.Pool;
 import java.util.function.Consumer;
 
 /**
@@ -12,40 +11,25 @@ import java.util.function.Consumer;
  * orders pauses when its {@link Effort} is spent. Its item is then left as the request that remains to be done.
  */
 final class Matcher {
+    final Arrivals arrivals;
+    final Upkeep upkeep;
+
     private final Batch batch;
     private final Effort effort;
     private final Queues queues;
-    private final Books books;
     private final Orders orders;
-    private final OrderIndex index;
     private final Owners owners;
+    private final Markets markets;
+    private final Executions executions;
     private final LookAhead lookAhead;
     private final ReadAhead readAhead;
-    private final ClosedOrders closed;
-    private final FillOrKill fillOrKill;
-    private final RuleBook ruleBook;
-    private final Ticker ticker;
-    private final BookStates states;
-    private final Consumer<Result> results;
 
-    // One of each kind, so that no reference is ever stored.
-    private final Result filled = result(Result.Kind.FILL);
-    private final Result cancelled = result(Result.Kind.CANCELLED);
-    private final Result reduced = result(Result.Kind.REDUCED);
-    private final Result amended = result(Result.Kind.AMENDED);
-    private final Result missed = result(Result.Kind.MISSED);
-
-    private long resultTimeMs;
     private int current;
-    private boolean watched;
-    private boolean anyRestricted;
 
-    /** The instruments on which an order has been barred. Whoever reads it clears it. */
-    final NavigableSet<Integer> barred = new TreeSet<>();
-
-    // The part of its ring that a mass cancel has still to walk.
+    // The part of its ring that a mass cancel has still to walk, and whether that is in the book of stops.
     private int nextOwned;
     private int lastOwned;
+    private boolean cancellingStops;
 
     Matcher(
             Memory memory,
@@ -55,33 +39,22 @@ final class Matcher {
             Ticker ticker,
             BookStates states,
             Consumer<Result> results) {
-        this.states = states;
-        this.ruleBook = ruleBook;
         this.batch = batch;
         this.queues = queues;
-        this.ticker = ticker;
         effort = queues.effort;
-        books = queues.books;
         orders = queues.orders;
-        index = new OrderIndex(memory, orders);
-        owners = new Owners(memory, queues);
-        lookAhead = new LookAhead(batch, queues, index, owners);
+        executions = new Executions(memory, queues, ruleBook, ticker, results);
+        owners = executions.owners;
+        lookAhead = new LookAhead(batch, queues, executions.index, owners);
         readAhead = new ReadAhead(queues, owners);
-        closed = new ClosedOrders(orders, index, queues.lines);
-        fillOrKill = new FillOrKill(memory, queues, owners, ruleBook);
-        this.results = results;
-    }
-
-    private static Result result(Result.Kind kind) {
-        Result result = new Result();
-        result.kind = kind;
-        return result;
+        markets = new Markets(memory.since(MatchingMachine.LAYOUT_OF_RULES_5));
+        arrivals = new Arrivals(memory, queues, executions, readAhead, ruleBook, states, markets);
+        upkeep = new Upkeep(queues, executions, arrivals, states, markets);
     }
 
     /** The time of the log entry that the next batches come from. */
     void setTime(long timeMs) {
-        ticker.setTime(timeMs);
-        resultTimeMs = ruleBook.isFirst() ? 0 : timeMs;
+        executions.setTime(timeMs);
     }
 
     /** The memory that is no part of the replicated state. */
@@ -92,7 +65,7 @@ final class Matcher {
     /** Starts on the batch, which has just been filled. */
     void begin() {
         current = 0;
-        anyRestricted = states.restrictsAny();
+        arrivals.begin();
         queues.beginBatch(batch.items[0].sequence);
         lookAhead.run(batch.size);
     }
@@ -102,25 +75,29 @@ final class Matcher {
         if (!applyRemaining()) {
             return false;
         }
-        closed.release();
-        queues.mergeThinLeaves();
-        index.grow();
-        owners.grow();
+        executions.tidy();
         batch.size = 0;
         return true;
     }
 
     private boolean applyRemaining() {
+        if (arrivals.hasStopsDue()) {
+            if (!arrivals.triggerStops()) {
+                return false;
+            }
+            current++;
+        }
         Item[] items = batch.items;
-        boolean anyWatched = ticker.hasWatched();
+        boolean anyWatched = executions.mayBeWatched();
         for (int at = current, size = batch.size; at < size; at++) {
             Item item = items[at];
             if (anyWatched) {
-                watched = ticker.begin(item);
+                executions.turnTo(item.book(), item.instrument);
             }
-            if (!(item.action() == Item.NEW
-                    ? enter(item)
-                    : item.action() == Item.CANCEL ? cancel(item) : change(item))) {
+            boolean done = item.action() == Item.NEW
+                    ? arrivals.enter(item)
+                    : item.action() == Item.CANCEL ? cancel(item) : change(item);
+            if (!done || (arrivals.hasStopsDue() && !arrivals.triggerStops())) {
                 current = at;
                 return false;
             }
@@ -130,9 +107,16 @@ final class Matcher {
 
     private boolean cancel(Item item) {
         if (findTarget(item)) {
-            cancelTarget(item);
+            executions.cancelTarget(item, reasonOf(item));
         }
         return true;
+    }
+
+    /** Order management's own cancels have no positive number. */
+    private static CancelReason reasonOf(Item cancel) {
+        return cancel.number > 0
+                ? CancelReason.REQUESTED
+                : cancel.number == 0 ? CancelReason.DISCONNECT : CancelReason.OPERATOR;
     }
 
     private boolean change(Item item) {
@@ -144,21 +128,19 @@ final class Matcher {
 
     private boolean reduceOrReplace(Item item) {
         boolean replaces = item.action() == Item.REPLACE;
-        if (item.quantity <= 0 || (replaces && item.price <= 0)) {
+        if (item.quantity <= 0 || (replaces && item.price <= 0 && !item.isMarket())) {
             return miss(item);
         }
         if (!findTarget(item)) {
             return true;
         }
-        int order = item.order;
-        if (!replaces && item.quantity < orders.quantity(order)) {
-            takeOff(order, item.quantity);
-            emit(reduced, item, item.target, item.quantity);
+        if (!replaces && item.quantity < orders.quantity(item.order)) {
+            executions.reduceTarget(item);
             return true;
         }
-        cancelTarget(item);
+        executions.cancelTarget(item, CancelReason.REQUESTED);
         item.makeNew();
-        return !replaces || enter(item);
+        return !replaces || arrivals.enter(item);
     }
 
     private boolean amend(Item item) {
@@ -172,34 +154,34 @@ final class Matcher {
         long openBefore = orders.quantity(order);
         long open = item.quantity - Math.max(0, item.totalBefore - openBefore);
         if (open <= 0) {
-            cancelTarget(item);
+            executions.cancelTarget(item, CancelReason.REQUESTED);
             return true;
         }
-        amended.price = item.price;
-        amended.open = open;
-        emit(amended, item, item.target, Math.max(0, openBefore - open));
-        int side = orders.side(order);
-        if (open > openBefore || Books.key(side, item.price) != queues.keyOf(order)) {
+        executions.amendTarget(item, openBefore, open);
+        boolean waits = orders.book(order) != item.book();
+        if (open > openBefore
+                || item.price != (waits ? orders.extras.price(orders.extraRow(order)) : queues.priceOf(order))) {
+            int side = Books.side(item.book(), Books.isBuy(orders.side(order)) != waits);
             orders.passOn(order, item);
-            removeTarget(item);
-            item.becomeTarget(side, open, Owners.pile(item.account, item.book(), owners.piles()));
-            return enter(item);
+            item.stopPrice = waits ? queues.priceOf(order) : 0;
+            if (waits && item.tif() != Item.POST) {
+                item.setTif(orders.extras.tif(orders.extraRow(order)));
+            }
+            executions.removeTarget(item);
+            item.becomeTarget(side, open, owners.piles());
+            return arrivals.enter(item);
         }
         if (open < openBefore) {
-            takeOff(order, openBefore - open);
+            executions.takeOff(order, openBefore - open);
         }
         return true;
     }
 
-    private void takeOff(int order, long lots) {
-        show(BookChange.Kind.REMOVED, order, lots);
-        queues.reduce(order, lots);
-    }
-
-    /** Whether the target is open on this instrument. Otherwise the request has missed. */
+    /** Whether the target is open on this instrument, if only as a waiting stop. Otherwise the request has missed. */
     private boolean findTarget(Item item) {
-        index.findTarget(item);
-        boolean open = orders.book(item.order) == item.book();
+        executions.index.findTarget(item);
+        int book = orders.book(item.order);
+        boolean open = book == item.book() || (item.order != Orders.NONE && book == markets.stopBook(item.book()));
         if (!open) {
             miss(item);
         }
@@ -207,38 +189,25 @@ final class Matcher {
     }
 
     private boolean miss(Item item) {
-        emit(missed, item, item.number, 0);
+        executions.miss(item);
         return true;
     }
 
-    private void cancelTarget(Item item) {
-        emit(cancelled, item, item.target, removeTarget(item));
-    }
-
-    /** Returns the lots that were open. */
-    private long removeTarget(Item item) {
-        int order = item.order;
-        long record = orders.edit(order);
-        long lots = withdraw(order, record);
-        index.remove(item.targetBucket, item.previous, record);
-        orders.release(order, record);
-        return lots;
-    }
-
-    private long withdraw(int order, long record) {
-        long lots = orders.quantityAt(record);
-        show(BookChange.Kind.REMOVED, order, lots);
-        owners.remove(order, record);
-        queues.remove(record);
-        return lots;
-    }
-
     private boolean cancelAll(Item item) {
+        int stops = markets.stopBook(item.book());
+        if (!cancellingStops && !cancelAll(item, item.book())) {
+            return false;
+        }
+        cancellingStops = stops != Pool.NONE && !cancelAll(item, stops);
+        return !cancellingStops;
+    }
+
+    private boolean cancelAll(Item item, int book) {
         if (nextOwned == Orders.NONE) {
-            if (!owners.sort(item.account, item.book())) {
+            if (!owners.sort(item.account, book)) {
                 return false;
             }
-            nextOwned = owners.oldest(item.account, item.book());
+            nextOwned = owners.oldest(item.account, book);
             lastOwned = owners.newestInRing(nextOwned);
         }
         for (int walked = 0; nextOwned != Orders.NONE; walked++) {
@@ -251,125 +220,10 @@ final class Matcher {
             if (walked % ReadAhead.STRIDE == 0) {
                 readAhead.ring(order, lastOwned);
             }
-            if (orders.account(order) == item.account && orders.book(order) == item.book()) {
-                emit(cancelled, item, orders.request(order), withdraw(order, orders.edit(order)));
-                closed.add(order);
+            if (orders.account(order) == item.account && orders.book(order) == book) {
+                executions.cancel(item, order, reasonOf(item));
             }
         }
         return true;
-    }
-
-    private boolean enter(Item item) {
-        // Order management refuses these. Should one come anyway, it must not damage a book.
-        if (item.price <= 0 || item.quantity <= 0) {
-            return miss(item);
-        }
-        if (item.isLateAt(resultTimeMs)) {
-            emit(cancelled, item, item.number, item.quantity);
-            return true;
-        }
-        if (anyRestricted && states.bars(item.instrument)) {
-            barred.add(item.instrument);
-            emit(cancelled, item, item.number, item.quantity);
-            return true;
-        }
-        int makers = Books.opposite(item.side);
-        long limit = Books.key(makers, item.price);
-        if (books.bestBound(makers) <= limit) {
-            if (!take(item, makers, limit)) {
-                return false;
-            }
-            if (item.quantity == 0) {
-                return true;
-            }
-        }
-        if (item.mayRest() != 0) {
-            rest(item);
-        } else {
-            emit(cancelled, item, item.number, item.quantity);
-        }
-        return true;
-    }
-
-    private void rest(Item item) {
-        int order = orders.create(item);
-        long record = orders.edit(order);
-        index.add(item.bucket, order, record);
-        owners.add(item.pile, order, record);
-        orders.setPlaceAt(record, queues.add(item.side, item.key, order, -item.node));
-        show(BookChange.Kind.ADDED, order, item.quantity);
-    }
-
-    /** Takes the fills off the item's quantity. If the rest would still cross, makes the item one that cannot rest. */
-    private boolean take(Item item, int makers, long limit) {
-        if (item.tif() == Item.FOK) {
-            FillOrKill.Verdict verdict = fillOrKill.judge(makers, limit, item);
-            if (verdict != FillOrKill.Verdict.FILL) {
-                return verdict == FillOrKill.Verdict.KILL;
-            }
-            item.makeImmediate();
-        }
-        for (int fills = 0; item.quantity > 0; fills++) {
-            int leaf = books.front(makers);
-            long best = leaf == Queues.NO_LEAF ? Books.NO_KEY : queues.leaves.key(leaf, 0);
-            books.setBestBound(makers, best);
-            if (best > limit) {
-                break;
-            }
-            int maker = queues.leaves.order(leaf, 0);
-            if (item.tif() == Item.POST || orders.account(maker) == item.account) {
-                item.makeImmediate();
-                break;
-            }
-            if (effort.isSpent()) {
-                return false;
-            }
-            effort.spend(1);
-            if (fills % ReadAhead.STRIDE == Leaves.SLOTS) {
-                readAhead.front(makers);
-            }
-            fill(item, maker, Books.price(makers, best));
-        }
-        return true;
-    }
-
-    private void fill(Item taker, int maker, long price) {
-        long record = orders.edit(maker);
-        long offered = orders.quantityAt(record);
-        long lots = Math.min(taker.quantity, offered);
-        taker.quantity -= lots;
-        filled.takerBuys = Books.isBuy(taker.side);
-        filled.makerAccount = orders.account(maker);
-        filled.makerRequest = orders.request(maker);
-        filled.price = price;
-        filled.makerRate = orders.makerRateAt(record);
-        filled.takerRate = taker.takerRate;
-        emit(filled, taker, taker.number, lots);
-        if (watched) {
-            ticker.writeTrade(filled, maker);
-        }
-        if (lots == offered) {
-            owners.remove(maker, record);
-            queues.takeOut(record);
-            closed.add(maker);
-        } else {
-            queues.reduce(maker, lots);
-        }
-    }
-
-    private void emit(Result result, Item item, long request, long quantity) {
-        result.sequence = item.sequence;
-        result.instrument = item.instrument;
-        result.account = item.account;
-        result.request = request;
-        result.quantity = quantity;
-        result.timeMs = resultTimeMs;
-        results.accept(result);
-    }
-
-    private void show(BookChange.Kind kind, int order, long lots) {
-        if (watched) {
-            ticker.write(kind, order, lots);
-        }
     }
 }

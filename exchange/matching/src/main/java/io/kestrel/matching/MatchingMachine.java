@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** A matching group's state machine: it numbers the orders that reach it, matches them and refuses none. */
 public final class MatchingMachine implements Machine {
     /**
-     * What one resting order can cost: 260 bytes with wide numbers and a leaf to itself, 9/8 of that again while a snapshot
+     * What one resting order can cost: 316 bytes with an expiry and a leaf to itself, 9/8 of that again while a snapshot
      * waits for the disk, and 72 in {@link OwnQueues}. Most cost 64.
      */
-    public static final long WORST_BYTES_PER_ORDER = 640;
+    public static final long WORST_BYTES_PER_ORDER = 768;
 
     /** With a leaf to each, this many fill the largest array. */
     public static final long MAX_ORDERS = 60_000_000;
@@ -68,6 +68,9 @@ public final class MatchingMachine implements Machine {
     private int omsGroup;
     private long entryTimeMs;
     private long pullSequence;
+
+    /** Of orders that are expiring without a block, or zero. */
+    private long expirySequence;
 
     public MatchingMachine(int group, Outboxes outboxes) {
         this(group, outboxes, Tuning.STANDARD);
@@ -108,6 +111,7 @@ public final class MatchingMachine implements Machine {
             // First, because the orders are accepted however long they take to match.
             receipts.confirm(omsGroup, first, (int) block.count(), timeMs);
             decoder.wrap(block.messages(), first, ruleBook.hasRules5());
+            matcher.upkeep.expire(timeMs, first - 1);
             resume();
         }
         return true;
@@ -122,13 +126,15 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public boolean isPaused() {
-        return batch.size > 0 || pullSequence != 0;
+        return batch.size > 0 || pullSequence != 0 || matcher.upkeep.isBusy();
     }
 
     @Override
     public void resume() {
         queues.effort.allow(sliceOrders);
-        if (pullSequence == 0) {
+        if (expirySequence != 0) {
+            resumeExpiry();
+        } else if (pullSequence == 0) {
             resumeBlock();
         }
         while (pullSequence != 0 && resumePull()) {
@@ -137,9 +143,12 @@ public final class MatchingMachine implements Machine {
     }
 
     private void resumeBlock() {
-        while (batch.size > 0 || decoder.hasMore()) {
+        while (batch.size > 0 || decoder.hasMore() || matcher.upkeep.isBusy()) {
             if (batch.size == 0) {
                 follow(decoder.takeDirective(), decoder.lastSequence());
+                if (!matcher.upkeep.run()) {
+                    return;
+                }
                 decoder.fill(batch);
                 addresser.noteAccounts(batch);
                 matcher.begin();
@@ -151,17 +160,24 @@ public final class MatchingMachine implements Machine {
         catchUp(omsGroup);
         addresser.endBlock(lastSequence.get(0));
         silences.onBlock(omsGroup, decoder.hasProtected());
-        if (!matcher.barred.isEmpty()) {
+        if (!matcher.arrivals.barred.isEmpty()) {
             // The sender may have missed the change, being new to this group or under older rules then.
-            matcher.barred.add(0);
-            matcher.barred.forEach(instrument -> tell(omsGroup, states.describe(instrument, 0)));
-            matcher.barred.clear();
+            matcher.arrivals.barred.add(0);
+            matcher.arrivals.barred.forEach(instrument -> tell(omsGroup, states.describe(instrument, 0)));
+            matcher.arrivals.barred.clear();
         }
     }
 
     private void follow(@Nullable Directive directive, long sequence) {
         if (directive instanceof Directive.SetState wish) {
             answer(wish.instrument(), wish.place(), states.set(wish, omsGroup, sequence));
+            matcher.upkeep.settle(wish.instrument(), sequence);
+        } else if (directive instanceof Directive.SetBand band) {
+            matcher.upkeep.setBand(band, sequence);
+        } else if (directive instanceof Directive.SetPhase phase) {
+            matcher.upkeep.setPhase(phase, sequence);
+        } else if (directive instanceof Directive.ClearBook clear) {
+            matcher.upkeep.clear(clear.instrument(), sequence);
         } else if (directive instanceof Directive.Restrict wish) {
             answer(wish.instrument(), wish.place(), states.restrict(wish, omsGroup, sequence));
         } else if (directive instanceof Directive.Protect protect) {
@@ -202,6 +218,26 @@ public final class MatchingMachine implements Machine {
 
     private void tell(int receiver, Notice notice) {
         receipts.tell(receiver, notice, lastSequence.get(0) + 1, entryTimeMs);
+    }
+
+    /** Whether the leader must log a {@link MatchingCall.Expire} now and then. */
+    public boolean hasExpiries() {
+        return queues.orders.extras.hasExpiries();
+    }
+
+    private void beginExpiry(long timeMs) {
+        if (queues.orders.extras.hasExpired(timeMs)) {
+            expirySequence = addresser.beginUnasked(lastSequence.get(0));
+            matcher.setTime(timeMs);
+            matcher.upkeep.expire(timeMs, expirySequence);
+        }
+    }
+
+    private void resumeExpiry() {
+        if (matcher.upkeep.run()) {
+            addresser.endBlock(expirySequence);
+            expirySequence = 0;
+        }
     }
 
     private void beginPull(long timeMs) {
@@ -261,6 +297,10 @@ public final class MatchingMachine implements Machine {
         if (Codec.isOfKind(body, MatchingCall.Silence.class)) {
             silences.add((MatchingCall.Silence) MatchingCall.CODEC.decode(body));
             beginPull(timeMs);
+            return new UnsafeBuffer(new byte[0]);
+        }
+        if (Codec.isOfKind(body, MatchingCall.Expire.class)) {
+            beginExpiry(timeMs);
             return new UnsafeBuffer(new byte[0]);
         }
         if (Codec.isOfKind(body, MatchingCall.Meet.class)) {

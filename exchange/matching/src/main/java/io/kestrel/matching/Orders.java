@@ -42,23 +42,19 @@ final class Orders extends RecordSlab {
     private static final int OLDER = 6;
     private static final int NEWER = 7;
 
-    private static final int WIDE_REQUEST = 0;
-    private static final int WIDE_QUANTITY = 1;
+    private static final int WIDE_REQUEST = Extras.REQUEST;
+    private static final int WIDE_QUANTITY = Extras.QUANTITY;
 
-    // The rest of an extra row.
-    private static final int MAKER_RATE = 2;
-    private static final int TAKER_RATE = 3;
-    private static final int EXTRA_WORDS = 8;
+    final Extras extras;
 
     private final Pool wide;
-    private final Pool extras;
     private final FeeClasses feeClasses;
 
     Orders(Memory memory) {
         super(memory, RECORD_BYTES);
         wide = new Pool(memory, 2);
         Memory sinceRules5 = memory.since(MatchingMachine.LAYOUT_OF_RULES_5);
-        extras = new Pool(sinceRules5, EXTRA_WORDS);
+        extras = new Extras(sinceRules5);
         feeClasses = new FeeClasses(sinceRules5);
     }
 
@@ -87,19 +83,18 @@ final class Orders extends RecordSlab {
     /** The caller then places and links it. */
     int create(Item item) {
         int feeClass = (item.makerRate | item.takerRate) == 0 ? 0 : feeClasses.classOf(item.makerRate, item.takerRate);
+        int order = allocate(RECORD_BYTES);
         int side = item.side | item.protection;
-        if (feeClass == FeeClasses.NONE_LEFT) {
-            return create(item, side | EXTRA, Integer.toUnsignedLong(-extend(item)));
+        long narrow = item.quantity;
+        if (feeClass == FeeClasses.NONE_LEFT || (item.expiryMs | item.stopPrice) != 0) {
+            side |= EXTRA;
+            narrow = Integer.toUnsignedLong(-extras.add(item, order));
+        } else {
+            side |= feeClass << SIDE_BITS;
+            narrow = (item.number | narrow) >>> 31 == 0 ? narrow : widen(item);
         }
-        boolean fits = (item.number | item.quantity) >>> 31 == 0;
-        return create(
-                item, side | feeClass << SIDE_BITS, fits ? item.quantity : Integer.toUnsignedLong(-widen(wide, item)));
-    }
-
-    private int create(Item item, int side, long narrow) {
         long name = shortName(item.account, item.number);
         long sideAndQuantity = (long) side << Integer.SIZE | narrow;
-        int order = allocate(RECORD_BYTES);
         long record = edit(order);
         putLong(record, ACCOUNT / 2, name);
         putLong(record, QUANTITY / 2, sideAndQuantity);
@@ -107,55 +102,60 @@ final class Orders extends RecordSlab {
         return order;
     }
 
-    private static int widen(Pool rows, Item item) {
-        int row = rows.allocate();
-        rows.set(row, WIDE_REQUEST, item.number);
-        rows.set(row, WIDE_QUANTITY, item.quantity);
-        return row;
-    }
-
-    private int extend(Item item) {
-        int row = widen(extras, item);
-        extras.set(row, MAKER_RATE, item.makerRate);
-        extras.set(row, TAKER_RATE, item.takerRate);
-        return row;
+    private long widen(Item item) {
+        int row = wide.allocate();
+        wide.set(row, WIDE_REQUEST, item.number);
+        wide.set(row, WIDE_QUANTITY, item.quantity);
+        return Integer.toUnsignedLong(-row);
     }
 
     /** Where the row is that an order's quantity names. */
     private Pool rowsOf(long record) {
-        return (getInt(record, SIDE) & EXTRA) == 0 ? wide : extras;
+        return (getInt(record, SIDE) & EXTRA) == 0 ? wide : extras.rows;
     }
 
-    long makerRateAt(long record) {
-        int side = getInt(record, SIDE);
-        return (side & EXTRA) == 0
-                ? feeClasses.makerRate(feeClassIn(side))
-                : extras.get(-getInt(record, QUANTITY), MAKER_RATE);
+    /** Its row of {@link #extras}, or none. */
+    int extraRow(int order) {
+        return extraRowAt(view(order));
     }
 
-    long takerRateAt(long record) {
+    private static int extraRowAt(long record) {
+        return (getInt(record, SIDE) & EXTRA) == 0 ? Pool.NONE : -getInt(record, QUANTITY);
+    }
+
+    int makerRateAt(long record) {
         int side = getInt(record, SIDE);
         return (side & EXTRA) == 0
-                ? feeClasses.takerRate(feeClassIn(side))
-                : extras.get(-getInt(record, QUANTITY), TAKER_RATE);
+                ? (int) feeClasses.makerRate(feeClassIn(side))
+                : extras.makerRate(extraRowAt(record));
+    }
+
+    private int takerRateAt(long record) {
+        int side = getInt(record, SIDE);
+        return (side & EXTRA) == 0
+                ? (int) feeClasses.takerRate(feeClassIn(side))
+                : extras.takerRate(extraRowAt(record));
     }
 
     private static int feeClassIn(int side) {
         return side >>> SIDE_BITS & ((1 << FeeClasses.BITS) - 1);
     }
 
-    /** Gives an item what an order keeps when an amend moves it. */
+    /** Gives an item what an order keeps when an amend moves it, or its stop is triggered. */
     void passOn(int order, Item to) {
         to.protection |= protection(order);
-        to.makerRate = (int) makerRateAt(view(order));
-        to.takerRate = (int) takerRateAt(view(order));
+        to.makerRate = makerRateAt(view(order));
+        to.takerRate = takerRateAt(view(order));
+        to.expiryMs = extras.expiryMs(extraRow(order));
     }
 
     void release(int order, long record) {
         setNextInBucketAt(record, NONE);
         int quantity = getInt(record, QUANTITY);
-        if (quantity < 0) {
-            rowsOf(record).free(-quantity);
+        if (quantity < 0 && extraRowAt(record) != Pool.NONE) {
+            extras.free(-quantity);
+        } else if (quantity < 0) {
+            wide.free(-quantity);
         }
         free(order, record);
     }

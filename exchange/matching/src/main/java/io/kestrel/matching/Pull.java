@@ -62,13 +62,13 @@ final class Pull {
                 return false;
             }
             if (nextOrder == Orders.NONE) {
-                nextOrder = firstIn(queues.books.front(sides[nextSide++]));
+                nextOrder = queues.first(sides[nextSide++]);
                 continue;
             }
             if (isPulled(nextOrder)) {
                 makeCancel(nextOrder, batch.items[found++], sequence);
             }
-            nextOrder = after(nextOrder);
+            nextOrder = queues.after(nextOrder);
         }
         batch.size = found;
         found = 0;
@@ -88,16 +88,5 @@ final class Pull {
         cancel.target = orders.request(order);
         item.set(cancel);
         item.sequence = sequence;
-    }
-
-    private int after(int order) {
-        int place = orders.place(order);
-        int leaf = Leaves.leafAt(place);
-        int rank = queues.leaves.rankAt(place) + 1;
-        return rank < queues.leaves.count(leaf) ? queues.leaves.order(leaf, rank) : firstIn(queues.nextLeaf(leaf));
-    }
-
-    private int firstIn(int leaf) {
-        return leaf == Queues.NO_LEAF ? Orders.NONE : queues.leaves.order(leaf, 0);
     }
 }

@@ -64,6 +64,27 @@ final class Queues {
         return leaves.key(Leaves.leafAt(place), leaves.rankAt(place));
     }
 
+    long priceOf(int order) {
+        return Books.price(orders.side(order), keyOf(order));
+    }
+
+    /** A side's best order, or none. */
+    int first(int side) {
+        return firstIn(books.front(side));
+    }
+
+    /** The next order of the same side, or none. */
+    int after(int order) {
+        int place = orders.place(order);
+        int leaf = Leaves.leafAt(place);
+        int rank = leaves.rankAt(place) + 1;
+        return rank < leaves.count(leaf) ? leaves.order(leaf, rank) : firstIn(nextLeaf(leaf));
+    }
+
+    private int firstIn(int leaf) {
+        return leaf == NO_LEAF ? Orders.NONE : leaves.order(leaf, 0);
+    }
+
     int nextLeaf(int leaf) {
         int node = -leaf;
         for (int parent = leaves.parent(leaf); parent != Branches.NONE; parent = branches.parent(node)) {

@@ -1,9 +1,12 @@
 package io.kestrel.matching;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
+import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import java.math.BigInteger;
@@ -15,8 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The matching rules in their plainest form. Tests, the simulator and {@code verify} compare the real books with it, so
@@ -39,29 +45,77 @@ public final class ReferenceMatcher {
         }
     }
 
-    private record Side(int instrument, boolean buy) {}
+    /** A waiting stop is kept on the side opposite to its own, by its stop price. */
+    private record Side(int instrument, boolean waiting, boolean buy) {}
 
-    private record Owner(int instrument, int account) {}
+    private record Owner(int instrument, int account, boolean waiting) {}
+
+    private static final class Market {
+        long lastPrice;
+        long reference;
+        int bandBps;
+        Phase phase = Phase.CONTINUOUS;
+        boolean unsettled;
+
+        boolean hasBand() {
+            return reference != 0 && bandBps != 0;
+        }
+
+        long edge(boolean buy) {
+            if (!hasBand()) {
+                return buy ? Long.MAX_VALUE : 1;
+            }
+            BigInteger middle = BigInteger.valueOf(reference);
+            BigInteger width = middle.multiply(BigInteger.valueOf(bandBps)).divide(BigInteger.valueOf(10_000));
+            return (buy
+                            ? middle.add(width).min(BigInteger.valueOf(Long.MAX_VALUE))
+                            : middle.subtract(width).max(BigInteger.ONE))
+                    .longValue();
+        }
+    }
 
     private record Setting(TradingState state, long sequence, int omsGroup, boolean eased) {}
 
     private static final class Order {
         final OrderId id;
         final boolean buy;
-        final long price;
-        final long sequence;
+        /** A market buy's is the cash that it has left. */
+        long price;
+
+        long arrival;
         long open;
         long filled;
         boolean isProtected;
         long makerRate;
         long takerRate;
+        TimeInForce tif;
+        final boolean postOnly;
+        final int options;
+        final long expiryMs;
 
-        Order(OrderId id, boolean buy, long price, long open, long sequence) {
-            this.id = id;
-            this.buy = buy;
-            this.price = price;
-            this.open = open;
-            this.sequence = sequence;
+        /** Zero once it has been triggered. */
+        long stopPrice;
+
+        Order(Request request) {
+            id = new OrderId(request.instrument, request.account, request.number);
+            buy = request.buy;
+            price = request.price;
+            open = request.quantity;
+            makerRate = request.makerRate;
+            takerRate = request.takerRate;
+            tif = request.tif;
+            postOnly = tif == TimeInForce.POST;
+            options = request.options;
+            expiryMs = request.expiryMs;
+            stopPrice = request.stopPrice;
+        }
+
+        boolean isMarket() {
+            return (options & Request.MARKET) != 0;
+        }
+
+        boolean accepts(long other, long limit) {
+            return buy ? other <= limit : other >= limit;
         }
     }
 
@@ -69,6 +123,12 @@ public final class ReferenceMatcher {
     private final Map<Side, NavigableSet<Order>> sides = new HashMap<>();
     private final Map<Owner, Set<Order>> owned = new HashMap<>();
     private final Map<Integer, List<Setting>> settings = new HashMap<>();
+    private final Map<Integer, Market> markets = new TreeMap<>();
+    private final NavigableSet<Order> expiring = new TreeSet<>(Comparator.<Order>comparingLong(order -> order.expiryMs)
+            .thenComparingInt(order -> order.id.account)
+            .thenComparingLong(order -> order.id.request));
+    private long arrivals;
+    private boolean indirect;
     private List<Result> results = List.of();
     private long sequence;
     private boolean marked;
@@ -87,15 +147,20 @@ public final class ReferenceMatcher {
 
     /** The same for one that may have the mark {@link Directive#PROTECTED}. */
     public List<Result> apply(long sequence, Request request, boolean isMarked) {
-        this.sequence = sequence;
+        begin(sequence, false);
         marked = isMarked;
         late = request.deadlineMs != 0 && request.deadlineMs < timeMs;
-        results = new ArrayList<>();
+        CancelReason reason = request.number > 0
+                ? CancelReason.REQUESTED
+                : request.number == 0 ? CancelReason.DISCONNECT : CancelReason.OPERATOR;
         Order target = open.get(new OrderId(request.instrument, request.account, request.target));
         if (request.action == Action.NEW) {
-            enter(request);
+            enter(new Order(request));
         } else if (request.action == Action.CANCEL_ALL) {
-            List.copyOf(ownedBy(request.instrument, request.account)).forEach(this::cancel);
+            for (boolean waiting : List.of(false, true)) {
+                List.copyOf(ownedBy(request.instrument, request.account, waiting))
+                        .forEach(order -> cancel(order, reason));
+            }
         } else if (target == null) {
             emit(Result.Kind.MISSED, new OrderId(request.instrument, request.account, request.number), 0);
         } else if (request.action == Action.AMEND && request.quantity > target.filled) {
@@ -104,16 +169,70 @@ public final class ReferenceMatcher {
             target.open -= request.quantity;
             emit(Result.Kind.REDUCED, target.id, request.quantity);
         } else {
-            cancel(target);
+            cancel(target, reason);
             if (request.action == Action.REPLACE) {
-                enter(request);
+                enter(new Order(request));
+            }
+        }
+        triggerStops(request.instrument);
+        return results;
+    }
+
+    private void begin(long nextSequence, boolean isIndirect) {
+        sequence = nextSequence;
+        indirect = isIndirect;
+        marked = false;
+        late = false;
+        results = new ArrayList<>();
+    }
+
+    /** Gives an amend what order management would have put into it. */
+    public void completeAmend(Request amend) {
+        Order order = open.get(new OrderId(amend.instrument, amend.account, amend.target));
+        amend.totalBefore = order == null || order.isMarket() ? 0 : order.open + order.filled;
+        if (order != null && amend.action == Action.AMEND) {
+            amend.tif = order.postOnly ? TimeInForce.POST : amend.tif;
+            amend.options = order.options & Request.SELF_TRADE;
+        }
+    }
+
+    /** Cancels the orders whose expiry the time has reached. It comes before each entry's requests, under the last sequence. */
+    public List<Result> expire(long lastSequence) {
+        begin(lastSequence, true);
+        while (!expiring.isEmpty() && expiring.first().expiryMs <= timeMs) {
+            cancel(expiring.first(), CancelReason.EXPIRED);
+        }
+        return results;
+    }
+
+    /** Applies an order-management group's directive, and returns its results. */
+    public List<Result> follow(long sequence, int omsGroup, Directive directive) {
+        begin(sequence, true);
+        if (directive instanceof Directive.SetBand band) {
+            Market market = market(band.instrument());
+            market.bandBps = band.bps();
+            market.reference = band.reference() > 0 ? band.reference() : market.reference;
+            market.unsettled = true;
+        } else if (directive instanceof Directive.SetPhase change) {
+            market(change.instrument()).phase = change.phase();
+            market(change.instrument()).unsettled = true;
+        } else if (directive instanceof Directive.ClearBook clear) {
+            inOrder(side -> side.instrument == clear.instrument())
+                    .forEach(order -> cancel(order, CancelReason.OPERATOR));
+        } else {
+            followState(omsGroup, directive);
+        }
+        for (int instrument : List.copyOf(markets.keySet())) {
+            Market market = market(instrument);
+            if (market.unsettled && market.phase != Phase.AUCTION && !bars(instrument)) {
+                market.unsettled = false;
+                uncross(instrument);
             }
         }
         return results;
     }
 
-    /** Applies an order-management group's directive, which has no results. */
-    public void follow(long sequence, int omsGroup, Directive directive) {
+    private void followState(int omsGroup, Directive directive) {
         if (directive instanceof Directive.SetState wish) {
             boolean resumes = wish.state() == TradingState.OPEN;
             boolean eases = resumes || state(wish.instrument()).isStricterThan(wish.state());
@@ -147,15 +266,21 @@ public final class ReferenceMatcher {
 
     /** Cancels the protected orders of a lost group's accounts. */
     public List<Result> pull(long sequence, IntPredicate isLost) {
-        this.sequence = sequence;
-        results = new ArrayList<>();
-        sides.keySet().stream()
-                .sorted(Comparator.comparingInt(Side::instrument).thenComparing(Side::buy))
-                .flatMap(side -> side(side.instrument, side.buy).stream())
+        begin(sequence, false);
+        inOrder(side -> true).stream()
                 .filter(order -> order.isProtected && isLost.test(order.id.account))
-                .toList()
-                .forEach(this::cancel);
+                .forEach(order -> cancel(order, CancelReason.DISCONNECT));
         return results;
+    }
+
+    private List<Order> inOrder(Predicate<Side> wanted) {
+        return sides.keySet().stream()
+                .filter(wanted)
+                .sorted(Comparator.comparingInt(Side::instrument)
+                        .thenComparing(Side::waiting)
+                        .thenComparing(Side::buy))
+                .flatMap(side -> side(side).stream())
+                .toList();
     }
 
     public int restingOrders() {
@@ -198,51 +323,101 @@ public final class ReferenceMatcher {
             order.open = lots;
         } else {
             remove(order);
-            Order moved = new Order(order.id, order.buy, request.price, lots, sequence);
-            moved.filled = order.filled;
-            moved.isProtected = order.isProtected;
-            moved.makerRate = order.makerRate;
-            moved.takerRate = order.takerRate;
-            enter(moved, request.tif);
+            order.price = request.price;
+            order.open = lots;
+            if (order.postOnly || request.tif == TimeInForce.POST) {
+                order.tif = TimeInForce.POST;
+            } else if (order.stopPrice == 0) {
+                order.tif = request.tif;
+            }
+            enter(order);
         }
     }
 
-    private void enter(Request request) {
-        OrderId id = new OrderId(request.instrument, request.account, request.number);
-        Order order = new Order(id, request.buy, request.price, request.quantity, sequence);
-        order.makerRate = request.makerRate;
-        order.takerRate = request.takerRate;
-        enter(order, request.tif);
-    }
-
-    private void enter(Order taker, TimeInForce tif) {
-        if (late || state(0) != TradingState.OPEN || state(taker.id.instrument) != TradingState.OPEN) {
-            emit(Result.Kind.CANCELLED, taker.id, taker.open);
-            return;
-        }
-        taker.isProtected |= marked;
-        NavigableSet<Order> makers = side(taker.id.instrument, !taker.buy);
-        boolean mayTrade = tif == TimeInForce.FOK ? canFill(taker, makers) : tif != TimeInForce.POST;
-        while (mayTrade && taker.open > 0 && !makers.isEmpty() && trades(taker, makers.first())) {
-            fill(taker, makers.first());
-        }
-        if (taker.open == 0) {
-            return;
-        }
-        boolean crossed = !makers.isEmpty() && crosses(taker, makers.first());
-        if (crossed || tif == TimeInForce.IOC || tif == TimeInForce.FOK) {
-            emit(Result.Kind.CANCELLED, taker.id, taker.open);
+    private void enter(Order order) {
+        Market market = market(order.id.instrument);
+        order.isProtected |= marked;
+        order.stopPrice = isTriggered(order) ? 0 : order.stopPrice;
+        boolean immediate = order.tif == TimeInForce.IOC || order.tif == TimeInForce.FOK;
+        if (late) {
+            cancel(order, CancelReason.DEADLINE);
+        } else if (order.expiryMs != 0 && order.expiryMs <= timeMs) {
+            cancel(order, CancelReason.EXPIRED);
+        } else if (bars(order.id.instrument)) {
+            cancel(order, CancelReason.HALTED);
+        } else if (order.stopPrice != 0) {
+            rest(order);
+        } else if (market.phase != Phase.CONTINUOUS && immediate) {
+            cancel(order, CancelReason.MARKET_PHASE);
+        } else if (market.phase == Phase.AUCTION) {
+            collect(order);
         } else {
-            open.put(taker.id, taker);
-            side(taker.id.instrument, taker.buy).add(taker);
-            ownedBy(taker.id.instrument, taker.id.account).add(taker);
+            trade(order, market, immediate, order.tif == TimeInForce.POST || market.phase == Phase.POST_ONLY);
         }
     }
 
-    private static boolean canFill(Order taker, NavigableSet<Order> makers) {
+    private void trade(Order taker, Market market, boolean immediate, boolean postOnly) {
+        long edge = market.edge(taker.buy);
+        boolean clipped = taker.isMarket() || !taker.accepts(taker.price, edge);
+        long limit = clipped ? edge : taker.price;
+        boolean paysCash = taker.isMarket() && taker.buy;
+        NavigableSet<Order> makers = side(taker.id.instrument, !taker.buy);
+        boolean mayTrade = !(clipped && (postOnly || !market.hasBand()))
+                && (taker.tif != TimeInForce.FOK || canFill(taker, limit, makers));
+        long lastPrice = 0;
+        while (mayTrade && taker.open > 0 && !makers.isEmpty() && taker.accepts(makers.first().price, limit)) {
+            Order maker = makers.first();
+            if (postOnly || (paysCash && taker.price < maker.price)) {
+                cancel(taker, postOnly ? CancelReason.POST_ONLY : CancelReason.CASH_SPENT);
+            } else if (maker.id.account == taker.id.account) {
+                preventSelfTrade(taker, maker);
+            } else {
+                lastPrice = maker.price;
+                long lots = fill(taker, maker, lastPrice, paysCash ? taker.price / lastPrice : taker.open).quantity;
+                taker.price -= paysCash ? lots * lastPrice : 0;
+            }
+        }
+        if (lastPrice != 0) {
+            market.lastPrice = lastPrice;
+            market.reference = lastPrice;
+        }
+        if (taker.open > 0 && paysCash && taker.price < lastPrice) {
+            cancel(taker, CancelReason.CASH_SPENT);
+        } else if (taker.open > 0 && (clipped || immediate)) {
+            cancel(taker, clipped ? CancelReason.PRICE_BAND : CancelReason.UNFILLED);
+        } else if (taker.open > 0) {
+            rest(taker);
+        }
+    }
+
+    private void collect(Order order) {
+        for (Order own : side(order.id.instrument, !order.buy).stream()
+                .takeWhile(other -> order.accepts(other.price, order.price))
+                .filter(other -> other.id.account == order.id.account)
+                .toList()) {
+            if (order.open > 0) {
+                preventSelfTrade(order, own);
+            }
+        }
+        if (order.open > 0) {
+            rest(order);
+        }
+    }
+
+    private void preventSelfTrade(Order newest, Order oldest) {
+        SelfTrade rule = SelfTrade.of(newest.options);
+        if (rule != SelfTrade.CANCEL_NEWEST) {
+            cancel(oldest, CancelReason.SELF_TRADE);
+        }
+        if (rule != SelfTrade.CANCEL_OLDEST) {
+            cancel(newest, CancelReason.SELF_TRADE);
+        }
+    }
+
+    private static boolean canFill(Order taker, long limit, NavigableSet<Order> makers) {
         long wanted = taker.open;
         for (Order maker : makers) {
-            if (!trades(taker, maker)) {
+            if (!taker.accepts(maker.price, limit) || taker.id.account == maker.id.account) {
                 return false;
             }
             wanted -= maker.open;
@@ -253,20 +428,78 @@ public final class ReferenceMatcher {
         return false;
     }
 
-    private static boolean crosses(Order taker, Order maker) {
-        return taker.buy ? maker.price <= taker.price : maker.price >= taker.price;
+    private void uncross(int instrument) {
+        Market market = market(instrument);
+        long price = new ReferenceAuction(levels(instrument, true), levels(instrument, false))
+                .price(market.reference, market.edge(false), market.edge(true));
+        NavigableSet<Order> bids = side(instrument, true);
+        NavigableSet<Order> asks = side(instrument, false);
+        while (price != 0
+                && !bids.isEmpty()
+                && !asks.isEmpty()
+                && bids.first().price >= price
+                && asks.first().price <= price) {
+            Order bid = bids.first();
+            Result fill = fill(bid, asks.first(), price, bid.open);
+            fill.auction = true;
+            fill.makerRate = Math.max(0, fill.makerRate);
+            fill.takerRate = Math.max(0, bid.makerRate);
+            if (bid.open == 0) {
+                remove(bid);
+            }
+        }
+        cancelBeyondBand(instrument);
+        if (price != 0) {
+            market.lastPrice = price;
+            market.reference = price;
+            cancelBeyondBand(instrument);
+            triggerStops(instrument);
+        }
     }
 
-    private static boolean trades(Order taker, Order maker) {
-        return crosses(taker, maker) && taker.id.account != maker.id.account;
+    private void cancelBeyondBand(int instrument) {
+        for (Order order : inOrder(side -> side.instrument == instrument && !side.waiting)) {
+            if (!order.accepts(order.price, market(instrument).edge(order.buy))) {
+                cancel(order, CancelReason.PRICE_BAND);
+            }
+        }
     }
 
-    private void fill(Order taker, Order maker) {
-        Result fill = emit(Result.Kind.FILL, taker.id, Math.min(taker.open, maker.open));
+    private void triggerStops(int instrument) {
+        indirect = true;
+        marked = false;
+        late = false;
+        for (Order stop = nextTriggered(instrument); stop != null; stop = nextTriggered(instrument)) {
+            remove(stop);
+            enter(stop);
+        }
+    }
+
+    private @Nullable Order nextTriggered(int instrument) {
+        for (boolean buy : List.of(true, false)) {
+            NavigableSet<Order> stops = sides.get(new Side(instrument, true, !buy));
+            if (stops != null && !stops.isEmpty() && isTriggered(stops.first())) {
+                return stops.first();
+            }
+        }
+        return null;
+    }
+
+    private boolean isTriggered(Order stop) {
+        long last = market(stop.id.instrument).lastPrice;
+        return last != 0 && stop.accepts(stop.stopPrice, last);
+    }
+
+    private boolean bars(int instrument) {
+        return state(0) != TradingState.OPEN || state(instrument) != TradingState.OPEN;
+    }
+
+    private Result fill(Order taker, Order maker, long price, long mostLots) {
+        Result fill = emit(Result.Kind.FILL, taker.id, Math.min(mostLots, Math.min(taker.open, maker.open)));
         fill.takerBuys = taker.buy;
         fill.makerAccount = maker.id.account;
         fill.makerRequest = maker.id.request;
-        fill.price = maker.price;
+        fill.price = price;
         fill.makerRate = maker.makerRate;
         fill.takerRate = taker.takerRate;
         taker.open -= fill.quantity;
@@ -276,33 +509,62 @@ public final class ReferenceMatcher {
         if (maker.open == 0) {
             remove(maker);
         }
+        return fill;
     }
 
-    private void cancel(Order order) {
-        emit(Result.Kind.CANCELLED, order.id, order.open);
+    private void rest(Order order) {
+        order.arrival = ++arrivals;
+        open.put(order.id, order);
+        sideOf(order).add(order);
+        ownedBy(order.id.instrument, order.id.account, order.stopPrice != 0).add(order);
+        if (order.expiryMs != 0) {
+            expiring.add(order);
+        }
+    }
+
+    private void cancel(Order order, CancelReason reason) {
+        emit(Result.Kind.CANCELLED, order.id, order.open).reason = reason;
         remove(order);
+        order.open = 0;
     }
 
+    /** Does nothing to one that is not resting. */
     private void remove(Order order) {
-        open.remove(order.id);
-        side(order.id.instrument, order.buy).remove(order);
-        ownedBy(order.id.instrument, order.id.account).remove(order);
+        if (open.remove(order.id) != null) {
+            sideOf(order).remove(order);
+            ownedBy(order.id.instrument, order.id.account, order.stopPrice != 0).remove(order);
+            expiring.remove(order);
+        }
+    }
+
+    private NavigableSet<Order> sideOf(Order order) {
+        boolean waiting = order.stopPrice != 0;
+        return side(new Side(order.id.instrument, waiting, order.buy != waiting));
     }
 
     private NavigableSet<Order> side(int instrument, boolean buy) {
-        return sides.computeIfAbsent(new Side(instrument, buy), side -> {
-            Comparator<Order> byPrice = Comparator.comparingLong(order -> order.price);
-            return new TreeSet<>((buy ? byPrice.reversed() : byPrice).thenComparingLong(order -> order.sequence));
+        return side(new Side(instrument, false, buy));
+    }
+
+    private NavigableSet<Order> side(Side wanted) {
+        return sides.computeIfAbsent(wanted, side -> {
+            Comparator<Order> byPrice = Comparator.comparingLong(order -> side.waiting ? order.stopPrice : order.price);
+            return new TreeSet<>((side.buy ? byPrice.reversed() : byPrice).thenComparingLong(order -> order.arrival));
         });
     }
 
-    private Set<Order> ownedBy(int instrument, int account) {
-        return owned.computeIfAbsent(new Owner(instrument, account), owner -> new LinkedHashSet<>());
+    private Set<Order> ownedBy(int instrument, int account, boolean waiting) {
+        return owned.computeIfAbsent(new Owner(instrument, account, waiting), owner -> new LinkedHashSet<>());
+    }
+
+    private Market market(int instrument) {
+        return markets.computeIfAbsent(instrument, unused -> new Market());
     }
 
     private Result emit(Result.Kind kind, OrderId id, long quantity) {
         Result result = new Result();
         result.kind = kind;
+        result.to.indirect = indirect;
         result.sequence = sequence;
         result.instrument = id.instrument;
         result.account = id.account;

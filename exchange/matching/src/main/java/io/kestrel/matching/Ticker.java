@@ -56,7 +56,7 @@ final class Ticker {
 
     /** Why a call is refused, or empty. */
     static String objection(Identity caller, boolean query, BookCall call) {
-        if (caller.scope() == Scope.TRADE || caller.scope() == Scope.PUBLISH) {
+        if (caller.scope().isOfAccount() || caller.scope() == Scope.PUBLISH) {
             return "market data needs a read key here; traders get it from a gateway";
         }
         if (call.instrument() < 1 || call.instrument() > Instrument.MAX_ID) {
@@ -90,11 +90,10 @@ final class Ticker {
     }
 
     /** Starts a request, and returns whether its changes are wanted. */
-    boolean begin(Item item) {
-        int book = item.book();
+    boolean begin(int book, int instrument) {
         boolean watched =
-                book < watchedUntilMs.length() ? watchedUntilMs.get(book) != 0 : takeOverWatch(book, item.instrument);
-        return watched && isStillWatched(book, item.instrument);
+                book < watchedUntilMs.length() ? watchedUntilMs.get(book) != 0 : takeOverWatch(book, instrument);
+        return watched && isStillWatched(book, instrument);
     }
 
     /** Books are numbered in the order of their first requests, so each new one comes here. */
@@ -131,7 +130,9 @@ final class Ticker {
     /** Call it while the order is in the book. */
     void write(BookChange.Kind kind, int order, long lots) {
         int side = queues.orders.side(order);
-        write(kind, Books.isBuy(side), Books.price(side, queues.keyOf(order)), lots);
+        if (!queues.books.holdsStops(Books.bookOf(side))) {
+            write(kind, Books.isBuy(side), queues.priceOf(order), lots);
+        }
     }
 
     /** For the result that has just been written. */
@@ -139,7 +140,12 @@ final class Ticker {
         change.timeMs = fill.timeMs;
         change.resultId = results.lastId();
         change.generation = TradeId.generationOf(change.resultId, fill.sequence, fill.timeMs);
-        write(BookChange.Kind.TRADED, maker, fill.quantity);
+        if (fill.auction && queues.priceOf(maker) != fill.price) {
+            // A trade takes lots off the level of its price, so they move there first.
+            write(BookChange.Kind.REMOVED, maker, fill.quantity);
+            write(BookChange.Kind.ADDED, false, fill.price, fill.quantity);
+        }
+        write(BookChange.Kind.TRADED, !fill.takerBuys, fill.price, fill.quantity);
     }
 
     BookCall.Page levels(BookCall.GetLevels query) {

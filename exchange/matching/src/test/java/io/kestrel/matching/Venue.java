@@ -14,9 +14,11 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.stream.MemoryOutbox;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -30,6 +32,9 @@ final class Venue {
     private long sequence;
     private int machines;
     int pauses;
+
+    /** The kinds of result that directed trading has given. */
+    final Set<String> seen = new HashSet<>();
 
     /** Of the next entries. A result without a time has no rates or reason either. */
     long timeMs;
@@ -67,7 +72,7 @@ final class Venue {
     List<String> trade(List<Request> requests) {
         List<String> expected = new ArrayList<>();
         for (Request request : requests) {
-            request.totalBefore = reference.totalQuantity(request.instrument, request.account, request.target);
+            reference.completeAmend(request);
             reference.apply(++sequence, request).forEach(result -> expected.add(describe(result)));
         }
         assertThat(apply(machine, requests)).isEqualTo(expected);
@@ -81,7 +86,7 @@ final class Venue {
 
     List<String> apply(MatchingMachine target, List<Request> requests) {
         target.onBlock("orders-1-1", block(requests), timeMs);
-        return finish(target);
+        return finish(target, Venue::describe);
     }
 
     /** Like {@link #trade}, for a block in which some requests are marked, and some are followed by a directive. */
@@ -90,8 +95,10 @@ final class Venue {
         Writer out = new Writer();
         long before = sequence;
         reference.setTime(timeMs);
+        expected.addAll(reference.expire(before));
+        reference.setTime(timeMs);
         for (Request request : requests) {
-            request.totalBefore = reference.totalQuantity(request.instrument, request.account, request.target);
+            reference.completeAmend(request);
             boolean marked = marks.test(request);
             expected.addAll(reference.apply(++sequence, request, marked));
             Writer plain = new Writer();
@@ -105,7 +112,7 @@ final class Venue {
                     .bytes(plain.view(), head + 1, plain.length() - head - 1)
                     .endMessage();
             after.apply(request).ifPresent(directive -> {
-                reference.follow(++sequence, 1, directive);
+                expected.addAll(reference.follow(++sequence, 1, directive));
                 Directive.CODEC.write(directive, out.beginMessage()).endMessage();
             });
         }
@@ -124,17 +131,31 @@ final class Venue {
     }
 
     private void requireResults(List<Result> expected) {
-        assertThat(finish(machine))
-                .isEqualTo(expected.stream().map(Venue::describe).toList());
+        assertThat(finish(machine, this::describeFully))
+                .isEqualTo(expected.stream().map(this::describeFully).toList());
         assertThat(machine.restingOrders()).isEqualTo(reference.restingOrders());
+        expected.forEach(result ->
+                seen.add(result.auction ? "auction" : result.kind + " " + result.reason + " " + result.to.indirect));
     }
 
-    private List<String> finish(MatchingMachine target) {
+    /** Logs the time alone, and checks that both agree on what expires. */
+    void tick() {
+        reference.setTime(timeMs);
+        machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Expire()), timeMs);
+        requireResults(reference.expire(sequence));
+    }
+
+    private String describeFully(Result result) {
+        return describe(result)
+                + (timeMs == 0 ? "" : " " + result.reason + " " + result.auction + " " + result.to.indirect);
+    }
+
+    private List<String> finish(MatchingMachine target, Function<Result, String> describe) {
         while (target.isPaused()) {
             pauses++;
             target.resume();
         }
-        return drain("results-1", message -> describe(new Result().read(message)));
+        return drain("results-1", message -> describe.apply(new Result().read(message)));
     }
 
     <T> List<T> drain(String stream, Function<Reader, T> decoder) {

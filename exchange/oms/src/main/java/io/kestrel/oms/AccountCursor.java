@@ -51,6 +51,10 @@ final class AccountCursor {
         return holdings.hasRow(slot, asset);
     }
 
+    long available(int asset) {
+        return holdings.available(holdings.find(slot, asset));
+    }
+
     /** Changes what is available. */
     void post(int asset, long units) {
         holdings.credit(holdings.open(slot, asset), units);

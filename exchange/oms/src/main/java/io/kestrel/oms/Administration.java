@@ -7,6 +7,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Directive;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -21,8 +23,11 @@ import io.kestrel.protocol.OmsChange.StopAccount;
 import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TradingState;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,9 +42,17 @@ final class Administration {
     private final Sessions sessions;
     private final MatchingLink matching;
     private final ChangeWriter changes;
+    private final Reporter reporter;
     private final RecentChanges recent;
 
-    Administration(OmsState state, Treasury treasury, Sessions sessions, MatchingLink matching, ChangeWriter changes) {
+    Administration(
+            OmsState state,
+            Treasury treasury,
+            Sessions sessions,
+            MatchingLink matching,
+            ChangeWriter changes,
+            Reporter reporter) {
+        this.reporter = reporter;
         this.state = state;
         this.treasury = treasury;
         this.sessions = sessions;
@@ -95,9 +108,13 @@ final class Administration {
     /** Applies one change, and returns what a ledger needs to know of it. */
     private List<Change.Event> apply(OmsChange change, List<Integer> clearedBy, long timeMs) {
         if (change instanceof Transfer transfer) {
-            return treasury.transfer(transfer, clearedBy, timeMs);
+            List<Change.Event> moved = treasury.transfer(transfer, clearedBy, timeMs);
+            transfer.movements().forEach(movement -> reporter.transferred(movement, timeMs));
+            return moved;
         } else if (change instanceof ListInstruments list) {
             return openingStreams(new ListingDraft(state).list(list.instruments()));
+        } else if (change instanceof OmsChange.ListClosed closed) {
+            return listClosed(closed.instrument(), timeMs);
         } else if (change instanceof OmsChange.CopyListings copy) {
             return openingStreams(new ListingDraft(state).copy(copy));
         } else if (change instanceof OmsChange.AddAsset add) {
@@ -117,6 +134,7 @@ final class Administration {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {
             setTrading(trading);
+            reporter.announce(trading.instrument(), timeMs);
         } else if (change instanceof StopAccount stop) {
             stop(stop);
         } else if (change instanceof SetLimits limits) {
@@ -124,6 +142,10 @@ final class Administration {
         } else if (change instanceof OmsChange.SetFees fees) {
             matching.requireRules5();
             state.fees.set(fees, this::slotOf);
+        } else if (change instanceof OmsChange.OfMarket market) {
+            return setMarket(market, timeMs);
+        } else if (change instanceof OmsChange.ReportTransfers report) {
+            state.venue.setReportsTransfers(report.on());
         } else if (change instanceof OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());
@@ -142,11 +164,38 @@ final class Administration {
         return listed;
     }
 
+    private List<Change.Event> listClosed(Instrument instrument, long timeMs) {
+        int before = state.venue.instrumentCount();
+        List<Change.Event> listed = apply(new ListInstruments(List.of(instrument)), List.of(), timeMs);
+        if (state.venue.instrumentCount() > before) {
+            apply(new SetTrading(instrument.id(), TradingState.HALTED), List.of(), timeMs);
+        }
+        return listed;
+    }
+
+    private List<Change.Event> setMarket(OmsChange.OfMarket change, long timeMs) {
+        int instrument = change.instrument();
+        matching.requireRules5();
+        Optional<Directive> directive = state.markets.apply(change);
+        List<Change.Event> effects =
+                change instanceof OmsChange.Delist ? List.of(state.venue.delist(instrument)) : List.of();
+        if (change instanceof OmsChange.Delist) {
+            // First, so that no order which another group has admitted can rest after the book is cleared.
+            matching.states.ask(instrument);
+        }
+        directive.ifPresent(told -> matching.directIfFirst(instrument, told));
+        reporter.announce(instrument, timeMs);
+        return effects;
+    }
+
     private void setTrading(SetTrading trading) {
         int instrument = trading.instrument();
         refuseIf(
                 instrument != 0 && state.venue.matchingGroup(instrument) == 0,
                 "instrument " + instrument + " is not listed");
+        refuseIf(
+                trading.state() == TradingState.OPEN && state.markets.isDelisted(instrument),
+                "instrument " + instrument + " has been delisted");
         refuseIf(
                 trading.state() == TradingState.OPEN && state.venue.isRetired(instrument),
                 "instrument " + instrument + " is retired, because its tick and lot contradict its assets' units");
@@ -205,13 +254,14 @@ final class Administration {
     }
 
     private void revoke(Identity key) {
-        boolean trades = key.scope() == Scope.TRADE;
+
         refuseIf(
                 key.subject().length() > MAX_SUBJECT_CHARS,
                 "a key's subject has at most " + MAX_SUBJECT_CHARS + " characters");
         refuseIf(
-                trades && !ACCOUNT_NUMBER.matcher(key.subject()).matches(),
-                "a trade key's subject is an account number");
+                key.scope().isOfAccount()
+                        && !ACCOUNT_NUMBER.matcher(key.subject()).matches(),
+                "a " + key.scope().name().toLowerCase(Locale.ROOT) + " key's subject is an account number");
         if (!state.revocations.contains(key)) {
             RecordShare.REVOCATIONS.refuseBeyond(state.revocations.bytes(), state, "revoked keys");
             if (state.venue.hasRules3() && key.reachesReplicas()) {
@@ -219,8 +269,10 @@ final class Administration {
             }
         }
         state.revocations.add(key);
-        if (trades) {
+        if (key.scope() == Scope.TRADE) {
             sessions.onKeyRevoked(Integer.parseInt(key.subject()), key.serial());
+        } else if (key.scope() == Scope.WATCH) {
+            reporter.shutOut(Report.Kind.SESSION_ENDED, Integer.parseInt(key.subject()), 0, Outcome.REVOKED_KEY);
         }
     }
 

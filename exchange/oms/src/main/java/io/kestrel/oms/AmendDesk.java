@@ -43,6 +43,11 @@ final class AmendDesk {
         if (order.exists() && state.uncounted.mayBeOnTheirWay(group)) {
             return Outcome.RATE_LIMITED;
         }
+        if (order.exists() && order.price() == 0) {
+            return Outcome.INVALID_PRICE;
+        }
+        request.targetIsPostOnly = order.isPostOnly();
+        request.targetsSelfTrade = order.selfTrade();
         if (state.venue.hasRules3()) {
             // The second rules could leave a total too high for good.
             order.onReduced();
@@ -51,6 +56,11 @@ final class AmendDesk {
         request.totalBefore = mayBeOpen ? order.totalAfterAll() : 0;
         boolean onlyLowers = request.quantity <= request.totalBefore && request.price == order.priceAfterAll();
         Outcome outcome = onlyLowers ? Outcome.ACCEPTED : asNewOrder(request, group, timeMs);
+        Outcome size =
+                mayBeOpen && request.quantity > order.filled() ? state.markets.judgeSize(request) : Outcome.ACCEPTED;
+        if (outcome == Outcome.ACCEPTED && !(onlyLowers && size == Outcome.TOO_LARGE)) {
+            outcome = size;
+        }
         boolean counts = mayBeOpen && !onlyLowers;
         if (outcome == Outcome.ACCEPTED && !counts) {
             outcome = idle.admit(request, group, timeMs);

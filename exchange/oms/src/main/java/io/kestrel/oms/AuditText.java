@@ -15,6 +15,7 @@ import io.kestrel.protocol.OmsChange.SetSupplyCap;
 import io.kestrel.protocol.OmsChange.SetTrading;
 import io.kestrel.protocol.OmsChange.StopAccount;
 import io.kestrel.protocol.OmsChange.Transfer;
+import io.kestrel.protocol.Sizes;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -58,6 +59,8 @@ final class AuditText {
             return "set the supply cap to " + supply.cap();
         } else if (change instanceof ListInstruments list) {
             return "list " + firstOf(list.instruments(), AuditText::of);
+        } else if (change instanceof OmsChange.ListClosed closed) {
+            return "list halted " + of(closed.instrument());
         } else if (change instanceof OmsChange.AddAsset add) {
             return (add.revalue() ? "name and revalue " : "name ") + of(add.asset());
         } else if (change instanceof OmsChange.CopyListings copy) {
@@ -80,6 +83,22 @@ final class AuditText {
         } else if (change instanceof OmsChange.SetFees fees) {
             return "set the " + (fees.account() == 0 ? "default fees" : "fees of account " + fees.account()) + " to "
                     + (fees.rates().isEmpty() ? "the default" : firstOf(fees.rates(), FeeRates::toString));
+        } else if (change instanceof OmsChange.SetSizes set) {
+            Sizes sizes = set.sizes();
+            return "limit the orders of instrument " + set.instrument() + " to "
+                    + range(sizes.minLots(), sizes.maxLots()) + " lots and " + range(sizes.minValue(), sizes.maxValue())
+                    + " units of the quote";
+        } else if (change instanceof OmsChange.SetBand band) {
+            return "set the band of instrument " + band.instrument() + " to " + band.bps() + " bps"
+                    + (band.reference() == 0 ? "" : " around " + band.reference() + " ticks");
+        } else if (change instanceof OmsChange.SetPhase set) {
+            return "set the phase of instrument " + set.instrument() + " to " + label(set.phase());
+        } else if (change instanceof OmsChange.ClearBook clear) {
+            return "cancel all orders of instrument " + clear.instrument();
+        } else if (change instanceof OmsChange.Delist delist) {
+            return "delist instrument " + delist.instrument();
+        } else if (change instanceof OmsChange.ReportTransfers report) {
+            return (report.on() ? "start" : "stop") + " reporting transfers to traders";
         } else if (change instanceof OmsChange.SetCapacity set) {
             return "set the capacity of " + set.table().label() + " to " + (set.rows() == 0 ? "what fits" : set.rows())
                     + (set.ignoreMemory() ? ", whatever the memory" : "");
@@ -95,6 +114,10 @@ final class AuditText {
     private static <T> String firstOf(List<T> items, Function<T, String> describe) {
         String shown = items.stream().limit(ITEMS_SHOWN).map(describe).collect(Collectors.joining(", "));
         return items.size() > ITEMS_SHOWN ? shown + " and " + (items.size() - ITEMS_SHOWN) + " more" : shown;
+    }
+
+    private static String range(long least, long most) {
+        return most == 0 ? "at least " + least : least + " to " + most;
     }
 
     private static String label(Enum<?> constant) {

@@ -14,11 +14,16 @@ final class Collateral {
 
     /** What an open order must have frozen, or a negative number if that does not fit in 64 bits. */
     long heldBy(OrderCursor order) {
-        return held(order, order.filled(), order.open());
+        return order.paysCash()
+                ? venue.amountPaid(order.instrument(), true, order.cash(), 1)
+                : held(order, order.filled(), order.open());
     }
 
-    /** What the order no longer needs once lots have left it, of which {@code filled} have traded. */
+    /** What the order no longer needs once lots have left it, of which {@code filled} have traded. A market buy needs its cash until it closes. */
     long freedBy(OrderCursor order, long lots, long filled) {
+        if (order.paysCash()) {
+            return lots == order.open() ? heldBy(order) : 0;
+        }
         if (order.dearestAmend() == Pool.NONE) {
             return venue.amountPaid(order.instrument(), order.buys(), order.price(), lots);
         }

@@ -1,6 +1,9 @@
 package io.kestrel.oms;
 
 import io.kestrel.protocol.FlatRequest;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SelfTrade;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Varints;
 
 /** A request of a gateway's batch, and what {@link RequestLookahead} found for it. */
@@ -25,6 +28,14 @@ final class Incoming extends FlatRequest {
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 
+    // What the desks decide. These are apart from the request's own fields, by which a resend is recognised.
+    /** Of a market order: the ticks times lots that it may spend, or zero for a sell. */
+    long cash;
+
+    // Of an amend: what its order keeps.
+    boolean targetIsPostOnly;
+    int targetsSelfTrade;
+
     /** Whether it is a new order or a replace. */
     boolean isOrder() {
         return entersOrder() != 0;
@@ -37,11 +48,24 @@ final class Incoming extends FlatRequest {
     // What an action does not use is zero, and what it uses must be at least one.
 
     boolean hasInvalidPrice() {
-        return price < hasPrice();
+        return price < hasPrice() && !(price == 0 && isMarket());
     }
 
     boolean hasInvalidQuantity() {
         return quantity < hasQuantity();
+    }
+
+    /** For one that {@link #hasTerms}. A market order is immediate, and only an order that can rest or wait has an expiry. */
+    @SuppressWarnings("EnumOrdinal") // As on the wire.
+    boolean hasInvalidTerms() {
+        boolean immediate = tif() == TimeInForce.IOC.ordinal() || tif() == TimeInForce.FOK.ordinal();
+        return !isOrder()
+                || (options & ~Request.MARKET) > SelfTrade.CANCEL_BOTH.ordinal()
+                || (expiryMs | stopPrice) < 0
+                || (expiryMs != 0 && immediate && stopPrice == 0)
+                || (isMarket()
+                        && (tif() != TimeInForce.IOC.ordinal()
+                                || (isBuy() ? price == 0 && stopPrice != 0 : price != 0)));
     }
 
     boolean cancelsEverywhere() {

@@ -56,6 +56,9 @@ final class ListingDraft {
             Listed listed = listing(instrument.id());
             if (listed == null) {
                 add(instrument, venue.hasRules2() ? exactTerms(instrument) : Terms.PLAIN);
+            } else if (state.markets.isDelisted(instrument.id())) {
+                throw new RefusedException(
+                        "instrument " + instrument.id() + " has been delisted; list the pair under an unused number");
             } else if (listed.terms().retired()) {
                 throw new RefusedException("instrument " + instrument.id() + " is retired, because its tick and lot "
                         + "contradict its assets' units; list the pair under an unused number, with base "
@@ -86,7 +89,7 @@ final class ListingDraft {
                     "instrument " + instrument.id() + " needs positive factors");
             Listed own = listing(instrument.id());
             if (own == null) {
-                add(instrument, judged(theirs).terms());
+                add(instrument, (theirs.terms().retired() && venue.hasRules5() ? theirs : judged(theirs)).terms());
             } else if (!own.equals(judged(theirs))) {
                 throw listedAlready(own);
             }
@@ -167,7 +170,9 @@ final class ListingDraft {
         Terms terms = listed.terms();
         boolean agrees = Units.agree(
                 instrument, terms, requireNonNull(asset(instrument.base())), requireNonNull(asset(instrument.quote())));
-        return new Listed(instrument, new Terms(terms.baseUnits(), terms.quoteUnits(), !agrees));
+        return new Listed(
+                instrument,
+                new Terms(terms.baseUnits(), terms.quoteUnits(), !agrees || state.markets.isDelisted(instrument.id())));
     }
 
     private void rejudge(Listed listed) {

@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
@@ -39,6 +41,7 @@ final class MatchingLink {
 
     private final @Nullable Outbox[] orders = new Outbox[Instrument.MAX_MATCHING_GROUP + 1];
     private final Request amend = new Request();
+    private final Writer rewritten = new Writer();
     private final Request cancel = new Request();
     /** How often that cancel has been sent. */
     private int parts;
@@ -81,11 +84,16 @@ final class MatchingLink {
         }
     }
 
+    /** Whether a group was under earlier rules than the fifth when it was last heard of. */
+    boolean isOlder(int group) {
+        return rules.get(group) == 4;
+    }
+
     /** For a setting that matching must enforce. A group that has sent no receipt is for the caller to ask. */
     void requireRules5() {
         for (int group : state.venue.matchingGroups()) {
             refuseIf(
-                    rules.get(group) == 4,
+                    isOlder(group),
                     "matching-" + group + " has not started version 5 of its rules; finish the upgrade first");
         }
     }
@@ -93,6 +101,11 @@ final class MatchingLink {
     void startRules5() {
         protection.startRules5();
         state.venue.matchingGroups().forEach(this::handOver);
+        // Only an upgrade finds groups here. They count as older until they have answered.
+        for (int group : state.venue.matchingGroups()) {
+            rules.set(group, 4);
+            states.greet(group);
+        }
     }
 
     /** Tells a group what it enforces from the fifth rules on. Either side may start them first, so both starts come here. */
@@ -107,6 +120,13 @@ final class MatchingLink {
         openStreams();
         if (added) {
             states.passOnVenue();
+        }
+    }
+
+    /** For a setting that every group keeps. Matching hears it from one of them, and so in one order. */
+    void directIfFirst(int instrument, Directive directive) {
+        if (omsGroup == 1) {
+            direct(state.venue.matchingGroup(instrument), directive);
         }
     }
 
@@ -138,6 +158,8 @@ final class MatchingLink {
         Writer out = outbox.begin();
         if (request.action() == Incoming.AMEND) {
             writeAmend(request, out);
+        } else if (request.isMarket() && request.cash != request.price) {
+            writeWithCash(request, out, Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS));
         } else if (Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS)) {
             request.writePrefix(out);
             out.u8(batch[request.start] | Directive.PROTECTED)
@@ -152,7 +174,21 @@ final class MatchingLink {
 
     private void writeAmend(Incoming request, Writer out) {
         request.copyTo(amend);
+        amend.tif = request.targetIsPostOnly ? TimeInForce.POST : amend.tif;
+        amend.options = request.targetsSelfTrade;
         amend.write(out);
+    }
+
+    /** For a market buy that has left its cash to this group. */
+    private void writeWithCash(Incoming request, Writer out, boolean marked) {
+        request.copyTo(amend);
+        amend.price = request.cash;
+        amend.write(rewritten.clear());
+        Reader bytes = new Reader().wrap(rewritten.view());
+        amend.readPrefix(bytes);
+        request.writePrefix(out);
+        out.u8(bytes.u8() | (marked ? Directive.PROTECTED : 0))
+                .bytes(bytes.buffer(), bytes.position(), bytes.remaining());
     }
 
     /** Sends the marker of {@link UncountedReduces}: a cancel of order 0, which no account has, so that it always misses. */
@@ -218,10 +254,10 @@ final class MatchingLink {
 
     /**
      * Cancels all of an account's orders, those still on their way too, whatever the venue's state. The requests have
-     * number 0, which no trader can use, and get no answer.
+     * a number that no trader can use, and get no answer.
      */
     void cancelOrders(int slot) {
-        begin(Action.CANCEL_ALL, slot, 0);
+        begin(Action.CANCEL_ALL, slot, state.venue.hasRules5() ? Request.BY_OPERATOR : 0);
         cancelAfter(slot, 0);
     }
 
@@ -315,7 +351,7 @@ final class MatchingLink {
         outbox.end();
         parts++;
         sentTo.set(group);
-        if (cancel.number == 0) {
+        if (cancel.number <= 0) {
             state.sent.add(group, Pool.NONE, 0);
         } else if (sendsCopies) {
             state.sent.addCopy(group, state.accounts.slot(cancel.account), cancel.number);

@@ -74,7 +74,7 @@ public final class OmsMachine implements Machine {
         Outbox trades = outboxes.named(Streams.trades(group));
         ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
         settlement = new Settlement(group, state, receipts, reporter, trades, changes);
-        administration = new Administration(state, treasury, sessions, matching, changes);
+        administration = new Administration(state, treasury, sessions, matching, changes, reporter);
         opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
         queries = new Queries(group, state, receipts, reporter, treasury, matching.states);
@@ -120,8 +120,8 @@ public final class OmsMachine implements Machine {
                     + "run kestrel halt and kestrel verify, and kestrel clear-alarm once the balances are right");
         }
         if (hasOverflowedBalances()) {
-            alarms.add(state.holdings.overflowed() + " balances have overflowed, and read 2^64 units too low; "
-                    + "run kestrel halt, and withdraw the excess from each negative balance");
+            alarms.add(state.holdings.overflowed() + " balances have overflowed 2^63 - 1 units, and cannot be listed; "
+                    + "run kestrel halt, and withdraw the excess that kestrel balances names");
         }
         if (hasUnseenRetirements()) {
             alarms.add(

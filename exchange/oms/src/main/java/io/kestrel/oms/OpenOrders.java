@@ -3,6 +3,8 @@ package io.kestrel.oms;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SelfTrade;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -33,6 +35,15 @@ final class OpenOrders {
     static final int CANCELLING = 1 << 29;
     /** The order was counted in {@link ComingHoldings}. */
     static final int MAKES_HOLDING = 1 << 28;
+
+    // Only under the fifth rules.
+    static final int POST_ONLY = 1 << 25;
+
+    /** The next two bits are its {@link SelfTrade}. */
+    static final int SELF_TRADE_SHIFT = 26;
+
+    /** A market buy. It has no price, and in that place is the cash that it has left, in ticks times lots. */
+    static final int PAYS_CASH = 1 << 31;
 
     // Longs.
     private static final int PRICE = 2;
@@ -112,7 +123,7 @@ final class OpenOrders {
         }
         long sums = totals.edit(getInt(orderAddress, TOTALS));
         totals.putLong(sums, FILLED, filled);
-        totals.putLong(sums, IMPROVEMENT, sum < before ? Long.MAX_VALUE : sum);
+        totals.putLong(sums, IMPROVEMENT, sum < before && improvement > 0 ? Long.MAX_VALUE : sum);
     }
 
     /** Gives an order that has {@link #openTotals} its amended terms. Its average price stays as it was. */
@@ -187,8 +198,22 @@ final class OpenOrders {
         return getInt(orderAddress, BITS) >>> PLACE_SHIFT & PLACE_MASK;
     }
 
+    /** Zero for a market order. */
     static long price(long orderAddress) {
+        return has(orderAddress, PAYS_CASH) ? 0 : getLong(orderAddress, PRICE);
+    }
+
+    /** Of an order that {@link #PAYS_CASH}. */
+    static long cash(long orderAddress) {
         return getLong(orderAddress, PRICE);
+    }
+
+    void setCash(int order, long cash) {
+        pool.putLong(pool.edit(order), PRICE, cash);
+    }
+
+    static int selfTrade(long orderAddress) {
+        return getInt(orderAddress, BITS) >>> SELF_TRADE_SHIFT & Request.SELF_TRADE;
     }
 
     static long open(long orderAddress) {

@@ -1,5 +1,7 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.state.Pool;
 
 /**
@@ -7,6 +9,9 @@ import io.kestrel.state.Pool;
  * from orders in step. If there is no such order, all that is read of it is zero.
  */
 final class OrderCursor {
+    @SuppressWarnings("EnumOrdinal") // As on the wire.
+    private static final int POST = TimeInForce.POST.ordinal();
+
     /** Move it first: an order is looked for among this account's. */
     final AccountCursor account;
 
@@ -63,6 +68,27 @@ final class OrderCursor {
         return OpenOrders.price(address);
     }
 
+    boolean paysCash() {
+        return OpenOrders.has(address, OpenOrders.PAYS_CASH);
+    }
+
+    /** What a market buy has left to spend, in ticks times lots. */
+    long cash() {
+        return OpenOrders.cash(address);
+    }
+
+    void spend(long cash) {
+        orders.setCash(order, cash() - cash);
+    }
+
+    boolean isPostOnly() {
+        return OpenOrders.has(address, OpenOrders.POST_ONLY);
+    }
+
+    int selfTrade() {
+        return OpenOrders.selfTrade(address);
+    }
+
     long open() {
         return OpenOrders.open(address);
     }
@@ -86,7 +112,22 @@ final class OrderCursor {
             holdings.coming.addOrder(slot, request.receivedAsset);
             orders.setFlag(added, OpenOrders.MAKES_HOLDING);
         }
+        if ((request.tif() == POST || request.options != 0) && venue.hasRules5()) {
+            keepTerms(request, added);
+        }
         return true;
+    }
+
+    private void keepTerms(Incoming request, int added) {
+        boolean paysCash = request.isMarket() && request.isBuy();
+        orders.setFlag(
+                added,
+                (request.tif() == POST ? OpenOrders.POST_ONLY : 0)
+                        | (request.options & Request.SELF_TRADE) << OpenOrders.SELF_TRADE_SHIFT
+                        | (paysCash ? OpenOrders.PAYS_CASH : 0));
+        if (paysCash) {
+            orders.setCash(added, request.cash);
+        }
     }
 
     /** What its account has available of the asset that it pays in. */

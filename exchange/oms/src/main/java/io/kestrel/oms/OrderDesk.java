@@ -9,6 +9,7 @@ final class OrderDesk {
 
     private final Venue venue;
     private final Limits limits;
+    private final MarketSettings markets;
     private final Capacities capacities;
     private final OpenOrders orders;
     private final Holdings holdings;
@@ -18,6 +19,7 @@ final class OrderDesk {
     OrderDesk(OmsState state, OrderCursor order) {
         venue = state.venue;
         limits = state.limits;
+        markets = state.markets;
         capacities = state.capacities;
         orders = state.orders;
         holdings = state.holdings;
@@ -32,6 +34,17 @@ final class OrderDesk {
         if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }
+        if (request.expiryMs != 0 && request.expiryMs <= timeMs) {
+            return Outcome.EXPIRED;
+        }
+        // Only a band bounds what it could lose.
+        if (request.isMarket() && !markets.hasBand(request.instrument)) {
+            return Outcome.INVALID_PRICE;
+        }
+        Outcome size = markets.judgeSize(request);
+        if (size != Outcome.ACCEPTED) {
+            return size;
+        }
         boolean limited = limits.mayApplyTo(account);
         // A replace leaves as many orders as it found.
         if (limited && request.action() == Incoming.NEW && limits.hasTooManyOrders(account)) {
@@ -44,7 +57,9 @@ final class OrderDesk {
         if (room != Outcome.ACCEPTED) {
             return room;
         }
-        long cost = venue.amountPaid(request.instrument, request.isBuy(), request.price, request.quantity);
+        long cost = request.isMarket()
+                ? costAtMarket(request)
+                : venue.amountPaid(request.instrument, request.isBuy(), request.price, request.quantity);
         if (cost < 0 || !order.freezeAndOpen(request, group, cost)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
@@ -52,6 +67,20 @@ final class OrderDesk {
             limits.countOrder(account, timeMs);
         }
         return Outcome.ACCEPTED;
+    }
+
+    /** A buy that names no cash may spend all that is available. Negative if it cannot be funded. */
+    private long costAtMarket(Incoming request) {
+        int instrument = request.instrument;
+        request.cash = request.price;
+        if (!request.isBuy()) {
+            return venue.amountPaid(instrument, false, 0, request.quantity);
+        }
+        if (request.cash == 0) {
+            request.cash = Math.min(account.available(request.frozenAsset), markets.mostValue(instrument))
+                    / venue.quoteUnits(instrument);
+        }
+        return request.cash == 0 ? -1 : venue.amountPaid(instrument, true, request.cash, 1);
     }
 
     /** An order's row stands for all that it may need in matching and in settlement, except for a lasting holding. */

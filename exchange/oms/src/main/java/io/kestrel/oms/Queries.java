@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
@@ -68,6 +69,8 @@ final class Queries {
             return get.account() == 0 || state.accounts.isPlaced(get.account())
                     ? state.fees.describe(state.accounts.slot(get.account()))
                     : unknown(get.account());
+        } else if (query instanceof OmsCall.GetWatch get) {
+            return watch(get);
         } else if (query instanceof OmsCall.GetOpenOrders get) {
             return state.accounts.isPlaced(get.account()) ? openOrders(get) : unknown(get.account());
         } else if (query instanceof OmsCall.GetOrder get) {
@@ -121,7 +124,8 @@ final class Queries {
                 venue.get(Venue.SKIPPED_ITEMS),
                 venue.get(Venue.STRAY_RESULTS),
                 state.auditTrail.size() + 1,
-                venue.matchingGroups().stream().map(states::describe).toList());
+                venue.matchingGroups().stream().map(states::describe).toList(),
+                venue.reportsTransfers());
     }
 
     private OmsReply instruments(int afterId) {
@@ -134,7 +138,8 @@ final class Queries {
                     Pressure pressure = venue.effectivePressure(venue.matchingGroup(id));
                     TradingState applies = venue.effectiveState(id);
                     List<TradingState> overruled = applies == venue.state(id) ? List.of() : List.of(venue.state(id));
-                    return new Listing(listed.instrument(), applies, pressure, listed.terms(), overruled);
+                    return new Listing(
+                            listed.instrument(), applies, pressure, listed.terms(), overruled, state.markets.of(id));
                 })
                 .toList();
         boolean more = page.size() == PAGE_ITEMS
@@ -244,6 +249,20 @@ final class Queries {
                 .mapToObj(state.assets::find)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private OmsReply watch(OmsCall.GetWatch get) {
+        if (!state.accounts.isPlaced(get.account())) {
+            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0);
+        }
+        int slot = state.accounts.slot(get.account());
+        boolean revoked =
+                state.revocations.contains(new Identity(Scope.WATCH, Integer.toString(get.account()), get.keySerial()));
+        return new OmsReply.Watch(
+                revoked ? Outcome.REVOKED_KEY : Outcome.ACCEPTED,
+                state.accounts.get(slot, Accounts.LAST_REQUEST),
+                state.accounts.get(slot, Accounts.LAST_REPORT),
+                reporter.lastId());
     }
 
     private OmsReply openOrders(OmsCall.GetOpenOrders get) {

@@ -106,6 +106,9 @@ final class Receipts {
     private void onNotice(Notice notice) {
         if (notice instanceof Notice.State told) {
             matching.states.onNotice(matchingGroup, told);
+            if (told.instrument() == 0 || state.venue.matchingGroup(told.instrument()) != 0) {
+                reporter.announce(told.instrument(), timeMs);
+            }
         } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
         } else if (!(notice instanceof Notice.Pulled)) {

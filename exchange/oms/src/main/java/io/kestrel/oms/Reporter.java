@@ -3,18 +3,24 @@ package io.kestrel.oms;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.FlatResult;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.TradeId;
+import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 
 /** Writes the reports stream, and numbers each account's reports. An account's address is from {@link Accounts#edit}. */
 final class Reporter {
+    private static final CancelReason[] REASONS = CancelReason.values();
+
     private final Accounts accounts;
     private final Venue venue;
+    private final MarketSettings markets;
     private final OpenOrders orders;
     private final Outbox outbox;
 
@@ -30,6 +36,7 @@ final class Reporter {
     Reporter(OmsState state, Outbox outbox) {
         accounts = state.accounts;
         venue = state.venue;
+        markets = state.markets;
         orders = state.orders;
         this.outbox = outbox;
     }
@@ -60,7 +67,8 @@ final class Reporter {
     void filled(OrderCursor order, FlatResult fill, boolean maker, Postings postings, int group, long resultId) {
         describe(order, fill.quantity, filled);
         filled.price = fill.price;
-        filled.maker = maker;
+        // A maker's report has no price but its order's.
+        filled.maker = maker && !fill.auction;
         filled.fee = -postings.units(Postings.FEE);
         filled.feeAsset = filled.fee == 0 ? 0 : postings.asset(Postings.FEE);
         filled.generation = TradeId.generationOf(resultId, fill.sequence, fill.timeMs);
@@ -73,6 +81,10 @@ final class Reporter {
     void released(OrderCursor order, FlatResult result, long cause) {
         Report report = result.kind == FlatResult.CANCELLED ? cancelled : reduced;
         describe(order, result.quantity, report);
+        CancelReason reason = REASONS[venue.hasRules5() ? result.reason : 0];
+        if (report.reason != reason) {
+            report.reason = reason;
+        }
         boolean forgotten = cause == SentRequests.FORGOTTEN;
         report.cause = forgotten ? 0 : cause;
         report.sequence = forgotten && venue.hasRules4() ? result.sequence : 0;
@@ -90,6 +102,30 @@ final class Reporter {
     void missed(AccountCursor account, FlatResult result) {
         missed.instrument = result.instrument;
         sendNumbered(missed, account.address(), result.request, result.timeMs);
+    }
+
+    /** Of one that has been applied. A house account has no reports. */
+    void transferred(OmsChange.Movement movement, long timeMs) {
+        int slot = accounts.slot(movement.account());
+        if (venue.reportsTransfers() && slot != Pool.NONE) {
+            other.kind = Kind.TRANSFERRED;
+            other.asset = movement.asset();
+            other.units = movement.amount();
+            sendNumbered(other, accounts.edit(slot), 0, timeMs);
+        }
+    }
+
+    /** Tells everybody if a listed instrument's state or phase has changed, or the venue's state for 0. */
+    void announce(int instrument, long timeMs) {
+        if (venue.hasRules5() && markets.takeNews(instrument)) {
+            other.kind = Kind.MARKET;
+            other.account = 0;
+            other.instrument = instrument;
+            other.state = venue.state(instrument);
+            other.phase = markets.of(instrument).phase();
+            other.timeMs = timeMs;
+            send(other);
+        }
     }
 
     void resent(long accountAddress, long request, long answer) {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.TradingState;
 final class RequestDesk {
     private final Venue venue;
     private final SentRequests sent;
+    private final MatchingLink matching;
     private final RequestNumbers numbers;
     private final IdleRequests idle;
     private final OrderDesk orders;
@@ -17,6 +18,7 @@ final class RequestDesk {
     RequestDesk(OmsState state, MatchingLink matching, Reporter reporter) {
         venue = state.venue;
         sent = state.sent;
+        this.matching = matching;
         OrderCursor order = new OrderCursor(state);
         numbers = new RequestNumbers(state, order.account, matching, reporter);
         idle = new IdleRequests(state, order.account);
@@ -84,6 +86,9 @@ final class RequestDesk {
         }
         if (request.hasInvalidQuantity()) {
             return Outcome.INVALID_QUANTITY;
+        }
+        if (request.hasTerms() && (request.hasInvalidTerms() || matching.isOlder(group))) {
+            return Outcome.INVALID_OPTIONS;
         }
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
                 ? Outcome.ACCEPTED

@@ -124,13 +124,18 @@ final class Settlement {
         long betterBy = buys ? order.price() - fill.price : fill.price - order.price();
         if (!covers(fill)
                 || order.buys() != buys
-                || betterBy < 0
                 || !postings.setToFill(venue, fill.instrument, buys, fill.price, fill.quantity)
+                || (order.paysCash() ? fill.price * fill.quantity > order.cash() : betterBy < 0)
                 || ((fill.makerRate | fill.takerRate) != 0 && !chargeFees(fill, maker))) {
             venue.count(Venue.STRAY_RESULTS);
             return false;
         }
-        long freed = collateral.freedBy(order, fill.quantity, fill.quantity);
+        long freed = 0;
+        if (order.paysCash()) {
+            order.spend(fill.price * fill.quantity);
+            freed = -postings.units(Postings.PAYMENT);
+        }
+        freed += collateral.freedBy(order, fill.quantity, fill.quantity);
         order.pay(-postings.units(Postings.PAYMENT), freed);
         for (int posting = Postings.PAYMENT + 1; posting < postings.count(); posting++) {
             order.account.post(postings.asset(posting), postings.units(posting));
@@ -165,7 +170,7 @@ final class Settlement {
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(result);
         } else if (covers(result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
-            reporter.released(order, result, sent.advanceTo(group, result.sequence));
+            reporter.released(order, result, result.indirect ? 0 : sent.advanceTo(group, result.sequence));
             release(result.quantity);
             if (!closes) {
                 order.onReduced();

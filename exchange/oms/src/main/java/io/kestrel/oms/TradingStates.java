@@ -103,6 +103,11 @@ final class TradingStates {
         }
     }
 
+    /** Has a group send a receipt, which shows its rules. */
+    void greet(int group) {
+        matching.direct(group, new Directive.Restrict(0, TradingState.OPEN, nextPlace(group)));
+    }
+
     private void passOnIfAnswered() {
         if (passingOn.get(0) == 0 || venue.matchingGroups().stream().anyMatch(this::isAwaited)) {
             return;

@@ -62,6 +62,8 @@ final class Venue implements Pricing {
     /** The fields that came with the second rules. */
     private final LongArray later;
 
+    private final LongArray reportsTransfers;
+
     Venue(Memory memory) {
         fields = memory.array(FIELDS);
         listings = memory.array(1);
@@ -71,6 +73,7 @@ final class Venue implements Pricing {
         instrumentsInGroup = memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
         later = memory.since(OmsState.LAYOUT_OF_RULES_2).array(3);
+        reportsTransfers = memory.since(OmsState.LAYOUT_OF_RULES_5).array(1);
     }
 
     long get(int field) {
@@ -176,6 +179,22 @@ final class Venue implements Pricing {
         return IntStream.rangeClosed(1, highestInstrument())
                 .filter(this::isRetired)
                 .limit(later.get(RETIRED_COUNT));
+    }
+
+    /** Retires an instrument with no alarm, since an operator has asked for it. */
+    Change.Listed delist(int id) {
+        long unseen = later.get(UNSEEN_RETIREMENTS);
+        list(listing(id).instrument(), new Terms(baseUnits(id), quoteUnits(id), true));
+        later.set(UNSEEN_RETIREMENTS, unseen);
+        return listing(id);
+    }
+
+    boolean reportsTransfers() {
+        return reportsTransfers.get(0) != 0;
+    }
+
+    void setReportsTransfers(boolean on) {
+        reportsTransfers.set(0, on ? 1 : 0);
     }
 
     boolean hasUnseenRetirements() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Balance;
@@ -469,7 +470,8 @@ final class OmsModel {
                 report = result.kind == Result.Kind.AMENDED
                         ? amend(order, cause)
                         : execute(Kind.valueOf(result.kind.name()), order, result.quantity);
-                report.cause = cause.number;
+                report.cause = Math.max(cause.number, 0);
+                report.reason = rules >= 5 ? result.reason : CancelReason.REQUESTED;
             }
             report.timeMs = result.timeMs;
         }

@@ -336,7 +336,9 @@ class OmsModelTest {
         }
 
         private void compareReports(TestOms oms) {
-            List<Report> reports = oms.reports();
+            List<Report> reports = oms.reports().stream()
+                    .filter(report -> report.kind != Report.Kind.MARKET)
+                    .toList();
             reports.forEach(report -> kinds.add(report.kind));
             assertThat(describe(reports)).isEqualTo(describe(model(oms).reports()));
         }

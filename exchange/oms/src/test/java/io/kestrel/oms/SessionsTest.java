@@ -167,9 +167,9 @@ class SessionsTest {
                 .containsExactly(
                         "session_ended account=1 outcome=gateway_lost",
                         "cancelled account=1 number=3 request=1 instrument=1 buy order_price=10 quantity=1 filled=0 open=0 cause=0 time_ms="
-                                + matchedMs,
+                                + matchedMs + " reason=disconnect",
                         "cancelled account=1 number=4 request=2 instrument=2 buy order_price=10 quantity=1 filled=0 open=0 cause=0 time_ms="
-                                + matchedMs);
+                                + matchedMs + " reason=disconnect");
         assertThat(oms.machine.needsTicks()).isFalse();
         assertThat(login(ANN + 2, 0).lastRequest).isEqualTo(2);
     }

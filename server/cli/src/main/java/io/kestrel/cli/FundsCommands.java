@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
@@ -18,6 +19,22 @@ import picocli.CommandLine.Option;
 /** The commands that move and show accounts' funds and orders. */
 final class FundsCommands {
     private FundsCommands() {}
+
+    @Command(
+            name = "report-transfers",
+            description =
+                    "Send traders a report of each deposit and withdrawal. Java clients of 0.4.0 cannot read one.")
+    static final class ReportTransfers extends ClusterCommand {
+        @Option(names = "--off", description = "Send no more.")
+        private boolean off;
+
+        @Override
+        void run(Cluster cluster) throws IOException {
+            RuleVersions.requireFifthEverywhere(cluster);
+            cluster.venue().changeEverywhere(new OmsChange.ReportTransfers(!off));
+            System.out.println("transfers are " + (off ? "not " : "") + "reported");
+        }
+    }
 
     abstract static class Transfer extends ClusterCommand {
         @Option(names = "--account", paramLabel = "A", required = true)

@@ -5,6 +5,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.RuleVersions;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,13 +29,13 @@ final class KeyCommands {
     private KeyCommands() {}
 
     abstract static class KeyCommand extends ClusterCommand {
-        @Parameters(index = "0", paramLabel = "SCOPE", description = "trade, read, publish, admin or metrics.")
+        @Parameters(index = "0", paramLabel = "SCOPE", description = "trade, watch, read, publish, admin or metrics.")
         private Scope scope;
 
         @Parameters(
                 index = "1",
                 paramLabel = "SUBJECT",
-                description = "An account's number for trade; otherwise a name.")
+                description = "An account's number for trade and watch; otherwise a name.")
         private String subject;
 
         @Option(
@@ -45,12 +47,15 @@ final class KeyCommands {
         Integer serial;
 
         Identity identity() {
+            if (scope == Scope.WATCH) {
+                throw new IllegalArgumentException("gateways do not take watch keys yet");
+            }
             if (scope == Scope.NODE) {
                 throw new IllegalArgumentException("nodes make their own keys from the cluster's secret");
             }
-            if (scope == Scope.TRADE && !subject.matches("[1-9][0-9]{0,7}")) {
-                throw new IllegalArgumentException(
-                        "a trade key's subject is an account's number, not '" + subject + "'");
+            if (scope.isOfAccount() && !subject.matches("[1-9][0-9]{0,7}")) {
+                throw new IllegalArgumentException("a " + scope.name().toLowerCase(Locale.ROOT)
+                        + " key's subject is an account's number, not '" + subject + "'");
             }
             if (!Identity.isSubject(subject)) {
                 throw new IllegalArgumentException(
@@ -92,6 +97,9 @@ final class KeyCommands {
         @Override
         void run(Cluster cluster) throws IOException {
             Identity named = identity();
+            if (named.scope() == Scope.WATCH) {
+                RuleVersions.requireFifthEverywhere(cluster);
+            }
             Revocation revocation = new Revocation(
                     cluster.venue().groups(),
                     named,
@@ -103,7 +111,7 @@ final class KeyCommands {
             Maintenance replicas = new Maintenance(cluster, System.out::println);
             List<String> failures = revocation.run(
                     serial == null,
-                    () -> named.scope() == Scope.TRADE ? List.of() : replicas.revokeOnReplicas(revocation.keys()));
+                    () -> named.scope().isOfAccount() ? List.of() : replicas.revokeOnReplicas(revocation.keys()));
             if (!failures.isEmpty()) {
                 throw new KestrelException(String.join("\n", failures)
                         + "\nAny other group has revoked the key; once these can, run this again with "

@@ -2,13 +2,16 @@ package io.kestrel.cli;
 
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Setup;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +42,18 @@ final class ListingCommands {
                         "quote",
                         "base_units",
                         "quote_units",
-                        "retired");
+                        "retired",
+                        "phase",
+                        "band_bps",
+                        "min_quantity",
+                        "max_quantity",
+                        "min_value",
+                        "max_value");
                 for (OmsReply.Listing listing : listings) {
                     Instrument listed = listing.instrument();
+                    Sizes sizes = listing.rules().sizes();
+                    BigDecimal lot = new BigDecimal(listed.lot());
+                    BigDecimal unit = MarketCommands.quoteUnit(listing);
                     out.row(
                             listed.id(),
                             listed.symbol(),
@@ -55,9 +67,19 @@ final class ListingCommands {
                             listed.quote(),
                             listing.terms().baseUnits(),
                             listing.terms().quoteUnits(),
-                            listing.terms().retired());
+                            listing.terms().retired(),
+                            listing.rules().phase(),
+                            listing.rules().bandBps(),
+                            size(sizes.minLots(), lot),
+                            size(sizes.maxLots(), lot),
+                            size(sizes.minValue(), unit),
+                            size(sizes.maxValue(), unit));
                 }
             }
+        }
+
+        private static String size(long count, BigDecimal unit) {
+            return count == 0 ? "0" : unit.multiply(BigDecimal.valueOf(count)).toPlainString();
         }
     }
 
@@ -84,8 +106,11 @@ final class ListingCommands {
         @Option(names = "--matching-group", paramLabel = "N", description = "Default: the groups take turns, by ID.")
         private @Nullable Integer matchingGroup;
 
+        @Option(names = "--closed", description = "List it halted, until auction, post-only or resume.")
+        private boolean closed;
+
         @Override
-        void run(Cluster cluster) {
+        void run(Cluster cluster) throws IOException {
             if (id < 1 || id > Instrument.MAX_ID) {
                 throw new IllegalArgumentException(
                         "--instrument must be between 1 and " + Instrument.MAX_ID + ", not " + id);
@@ -100,7 +125,10 @@ final class ListingCommands {
             int group = matchingGroup == null ? venue.usualMatchingGroup(id) : matchingGroup;
             // Results that no consumer is registered for could be trimmed before they release any funds.
             Setup.registerConsumers(cluster);
-            venue.list(new Instrument(id, symbol, tick, lot, group, baseAsset, quote));
+            if (closed) {
+                RuleVersions.requireFifthEverywhere(cluster);
+            }
+            venue.list(new Instrument(id, symbol, tick, lot, group, baseAsset, quote), closed);
             System.out.println("instrument " + id + " is listed on matching-" + group);
         }
     }

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.TradingState;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,11 @@ final class TradingCommands {
             if (instrument != null && instrument < 1) {
                 throw new IllegalArgumentException("instruments count from 1; leave --instrument out for the venue");
             }
-            cluster.venue().changeEverywhere(new OmsChange.SetTrading(instrument == null ? 0 : instrument, state));
+            if (instrument != null && state == TradingState.OPEN) {
+                cluster.venue().open(instrument, Phase.CONTINUOUS);
+            } else {
+                cluster.venue().changeEverywhere(new OmsChange.SetTrading(instrument == null ? 0 : instrument, state));
+            }
             System.out.println((instrument == null ? "the venue" : "instrument " + instrument) + " is "
                     + state.name().toLowerCase(Locale.ROOT).replace('_', '-'));
         }
@@ -43,7 +48,7 @@ final class TradingCommands {
         }
     }
 
-    @Command(name = "resume", description = "Undo halt or cancel-only.")
+    @Command(name = "resume", description = "Undo halt or cancel-only, and end an instrument's auction or post-only.")
     static final class Resume extends SetState {
         @Override
         void run(Cluster cluster) {

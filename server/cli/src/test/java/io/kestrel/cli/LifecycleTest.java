@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A local cluster's life, through the commands alone. */
 class LifecycleTest {
     private static final String RESULT_COLUMNS =
-            "id,prev_id,sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id,maker_rate,taker_rate";
+            "id,prev_id,sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id,maker_rate,taker_rate,reason";
 
     @TempDir
     Path dir;
@@ -35,8 +35,8 @@ class LifecycleTest {
                     .map(row -> row.replaceFirst(",[0-9]{13},", ",TIME,"))
                     .containsExactly(
                             RESULT_COLUMNS,
-                            "1,0,2,fill,1,1,1,2,1,7,3,TIME,'1-1-1,0,0",
-                            "2,1,3,cancelled,1,2,1,,,,2,TIME,,,");
+                            "1,0,2,fill,1,1,1,2,1,7,3,TIME,'1-1-1,0,0,",
+                            "2,1,3,cancelled,1,2,1,,,,2,TIME,,,,requested");
             assertThat(local.ok("tail --stream results-1 --from 1 --count 1")).isEqualTo(rows.subList(0, 2));
             assertUnavailable(local, "--from 1 --to 3", "(not yet written); held: IDs 1 to 2");
             assertThat(local.ok("status"))

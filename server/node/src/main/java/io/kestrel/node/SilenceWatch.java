@@ -69,6 +69,9 @@ final class SilenceWatch {
                 log(unheard.values().stream().sorted().toList(), (nowNs - lookedNs) / 1_000_000);
             }
             meetThoseLeftOut(matching);
+            if (matching.hasExpiries() && replica.hasRoom()) {
+                propose(new MatchingCall.Expire());
+            }
         }
         lookedNs = nowNs;
         heard.clear();

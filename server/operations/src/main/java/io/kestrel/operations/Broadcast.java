@@ -47,6 +47,15 @@ final class Broadcast {
                 OmsReply.Venue venue = first.venue();
                 return limits.equals(new OmsChange.SetLimits(0, venue.ordersPerSecond(), venue.openOrdersLimit()));
             });
+        } else if (change instanceof OmsChange.OfMarket market) {
+            atOnce(1, first -> first.change(market));
+            if (!(market instanceof OmsChange.ClearBook)) {
+                followFirst(market, first -> market.holdsIn(first.listing(market.instrument())));
+            }
+            atOnce(1, first -> first.awaitMatching(market.instrument()));
+        } else if (change instanceof OmsChange.ReportTransfers report) {
+            atOnce(1, first -> first.change(report));
+            followFirst(report, first -> first.venue().reportsTransfers() == report.on());
         } else if (change instanceof OmsChange.SetFees fees) {
             atOnce(1, first -> first.change(fees));
             followFirst(fees, first -> fees.rates().contains(first.fees(0).rates()));

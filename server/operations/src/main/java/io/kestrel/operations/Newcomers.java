@@ -7,6 +7,7 @@ import io.kestrel.client.Waiting;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.FeeRates;
+import io.kestrel.protocol.MarketRules;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -21,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Brings groups that were added late up to what the others were told, before they are given anything to do. */
 final class Newcomers {
@@ -94,18 +97,33 @@ final class Newcomers {
             if (!rates.equals(group.fees(0).rates())) {
                 group.change(new OmsChange.SetFees(0, List.of(rates)), own);
             }
+            if (own.reportsTransfers() != first.reportsTransfers()) {
+                group.change(new OmsChange.ReportTransfers(first.reportsTransfers()), own);
+            }
         }
-        Map<Integer, TradingState> states = new HashMap<>();
+        Map<Integer, OmsReply.Listing> listings = new HashMap<>();
         Venue.instrumentsOf(group)
-                .forEach(listing -> states.put(listing.instrument().id(), listing.ownState()));
-        List<OmsChange.SetTrading> stricter = Venue.instrumentsOf(source).stream()
-                .map(listing -> new OmsChange.SetTrading(listing.instrument().id(), listing.ownState(), true))
-                .filter(set ->
-                        states.getOrDefault(set.instrument(), TradingState.OPEN).compareTo(set.state()) < 0)
+                .forEach(listing -> listings.put(listing.instrument().id(), listing));
+        List<OmsChange> lacking = Venue.instrumentsOf(source).stream()
+                .flatMap(listing ->
+                        lacking(listing, listings.get(listing.instrument().id())))
                 .limit(CHANGES_PER_READING)
                 .toList();
-        stricter.forEach(change -> group.change(change, own));
-        return stricter.size() == CHANGES_PER_READING;
+        lacking.forEach(change -> group.change(change, own));
+        return lacking.size() == CHANGES_PER_READING;
+    }
+
+    private static Stream<OmsChange> lacking(OmsReply.Listing source, OmsReply.@Nullable Listing own) {
+        int id = source.instrument().id();
+        MarketRules rules = source.rules();
+        return Stream.concat(
+                Stream.of(new OmsChange.SetTrading(id, source.ownState(), true))
+                        .filter(set -> set.state().isStricterThan(own == null ? TradingState.OPEN : own.ownState())),
+                Stream.<OmsChange.OfMarket>of(
+                                new OmsChange.SetSizes(id, rules.sizes()),
+                                new OmsChange.SetBand(id, rules.bandBps(), 0),
+                                new OmsChange.SetPhase(id, rules.phase()))
+                        .filter(set -> own != null && !set.holdsIn(own)));
     }
 
     /**

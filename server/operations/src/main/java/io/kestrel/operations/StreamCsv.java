@@ -50,7 +50,7 @@ public final class StreamCsv {
         switch (Streams.kind(stream)) {
             case "results" -> {
                 columns =
-                        "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id,maker_rate,taker_rate";
+                        "sequence,kind,instrument,account,request,maker_account,maker_request,price,quantity,time_ms,trade_id,maker_rate,taker_rate,reason";
                 fields = this::result;
             }
             case "trades" -> {
@@ -116,6 +116,8 @@ public final class StreamCsv {
         tradeId(row, fill ? TradeId.of(sourceGroup, id, result) : null);
         field(row, result.makerRate, fill);
         field(row, result.takerRate, fill);
+        row.append(',')
+                .append(result.auction ? "auction" : result.kind == Result.Kind.CANCELLED ? result.reason.label() : "");
     }
 
     @EveryField(of = Trade.class, except = "generation")
@@ -143,6 +145,14 @@ public final class StreamCsv {
             row.append(protect.account()).append(",0,protect,0,,,,,").append(protect.throughRequest());
         } else if (directive instanceof Directive.SetState set) {
             state(row, label(set.state()), set.instrument());
+        } else if (directive instanceof Directive.SetBand band) {
+            row.append("0,0,band,").append(band.instrument()).append(",,");
+            field(row, band.reference(), band.reference() != 0);
+            row.append(',').append(band.bps()).append(',');
+        } else if (directive instanceof Directive.SetPhase phase) {
+            state(row, label(phase.phase()), phase.instrument());
+        } else if (directive instanceof Directive.ClearBook clear) {
+            state(row, "clear_book", clear.instrument());
         } else if (directive instanceof Directive.Restrict restrict) {
             state(row, restrict.onlyAsks() ? "ask" : label(restrict.state()), restrict.instrument());
         } else {
@@ -156,7 +166,7 @@ public final class StreamCsv {
 
     @EveryField(
             of = Request.class,
-            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate", "options", "expiryMs", "stopPrice"})
     private void order(StringBuilder row) {
         if (Directive.isOne(message)) {
             directive(row, Directive.CODEC.read(message));

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.TradingState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,13 +124,34 @@ public final class Venue {
         return (instrument - 1) % matchingGroups + 1;
     }
 
+    /** Lets an instrument's orders in, once it is in this phase. */
+    public void open(int instrument, Phase phase) {
+        if (groups.stream().anyMatch(group -> group.listing(instrument).rules().phase() != phase)) {
+            changeEverywhere(new OmsChange.SetPhase(instrument, phase));
+        }
+        changeEverywhere(new OmsChange.SetTrading(instrument, TradingState.OPEN));
+    }
+
     public void list(Instrument instrument) {
+        list(instrument, false);
+    }
+
+    /** A closed one is halted in matching before any group but the first knows of it, so nothing trades in between. */
+    public void list(Instrument instrument, boolean closed) {
         if (instrument.matchingGroup() < 1 || instrument.matchingGroup() > matchingGroups) {
             throw new IllegalArgumentException("the cluster has no group matching-" + instrument.matchingGroup());
         }
         logged.requireInFile();
-        groups.get(0).change(new OmsChange.ListInstruments(List.of(instrument)));
+        if (!closed) {
+            groups.get(0).change(new OmsChange.ListInstruments(List.of(instrument)));
+            copyMarket();
+            return;
+        }
+        OmsChange.SetTrading halt = new OmsChange.SetTrading(instrument.id(), TradingState.HALTED);
+        groups.get(0).change(new OmsChange.ListClosed(instrument));
+        groups.get(0).finish(halt);
         copyMarket();
+        changeEverywhere(halt);
     }
 
     public void name(OmsChange.AddAsset asset) {

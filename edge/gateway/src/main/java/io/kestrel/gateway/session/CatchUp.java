@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -100,7 +101,7 @@ final class CatchUp {
 
     private final class Scan implements Reading.Sink {
         private final Reading reading = source.newReading(this);
-        private final Int2ObjectHashMap<Delivery> members = new Int2ObjectHashMap<>();
+        private final Int2ObjectHashMap<List<Delivery>> members = new Int2ObjectHashMap<>();
         private boolean running;
         private long lastId;
         private long reviewAtId;
@@ -120,7 +121,8 @@ final class CatchUp {
                 if (aheadIds < 0 || aheadIds > NEAR_IDS) {
                     return false;
                 }
-                members.put(delivery.account(), delivery);
+                members.computeIfAbsent(delivery.account(), account -> new CopyOnWriteArrayList<>())
+                        .add(delivery);
                 reading.add(delivery.account());
                 return true;
             });
@@ -132,7 +134,9 @@ final class CatchUp {
         }
 
         void release(Delivery member) {
-            if (members.remove(member.account(), member)) {
+            List<Delivery> ofAccount = members.get(member.account());
+            if (ofAccount != null && ofAccount.remove(member) && ofAccount.isEmpty()) {
+                members.remove(member.account());
                 reading.remove(member.account());
             }
         }
@@ -148,9 +152,10 @@ final class CatchUp {
         @Override
         public void onReports(ReportReader reports) {
             while (reports.next()) {
-                Delivery member = members.get(reports.account());
-                if (member != null && !member.onScanned(reports)) {
-                    release(member);
+                for (Delivery member : members.getOrDefault(reports.account(), List.of())) {
+                    if (!member.onScanned(reports)) {
+                        release(member);
+                    }
                 }
             }
             lastId = reading.lastId();
@@ -166,7 +171,7 @@ final class CatchUp {
                 platform.log("a scan for missed reports failed: " + cause.getMessage());
             }
             running = false;
-            for (Delivery member : new ArrayList<>(members.values())) {
+            for (Delivery member : allMembers()) {
                 release(member);
                 waiting.add(member);
             }
@@ -175,12 +180,16 @@ final class CatchUp {
         /** Lets go of the members whose reports should all have come by now. */
         private void review() {
             reviewAtId = feed.lastId();
-            for (Delivery member : new ArrayList<>(members.values())) {
+            for (Delivery member : allMembers()) {
                 if (member.latestId() <= lastId) {
                     release(member);
                     member.onNotFound();
                 }
             }
+        }
+
+        private List<Delivery> allMembers() {
+            return members.values().stream().flatMap(List::stream).toList();
         }
 
         private void stopIfDone() {

@@ -84,7 +84,8 @@ public record Listed(
                 .add(BigInteger.valueOf(buy ? -improvement : improvement));
     }
 
-    private static long count(String text, BigDecimal unit) {
+    /** Likewise, of any unit. */
+    public static long count(String text, BigDecimal unit) {
         if (!DECIMAL.matcher(text).matches()) {
             return 0;
         }

@@ -49,7 +49,7 @@ public final class Tape {
     /** Adds a request whose number fits an {@code int}, as it does when an account counts from 1. */
     @EveryField(
             of = Request.class,
-            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate", "options", "expiryMs", "stopPrice"})
     public void add(long dueUs, Request request) {
         long[] chunk = chunkForNextRow();
         int at = offset(rows++);
@@ -69,7 +69,7 @@ public final class Tape {
 
     @EveryField(
             of = Request.class,
-            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate", "options", "expiryMs", "stopPrice"})
     public Request get(int row, Request into) {
         long[] chunk = chunks[row >> CHUNK_SHIFT];
         int at = offset(row);

@@ -58,7 +58,7 @@ public final class TapeFile {
 
     @EveryField(
             of = Request.class,
-            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate", "options", "expiryMs", "stopPrice"})
     public static void write(Tape tape, TableWriter out) throws IOException {
         Request request = new Request();
         long[] row = new long[COLUMNS.size()];
@@ -104,7 +104,7 @@ public final class TapeFile {
     /** Cells that the action does not use are ignored. */
     @EveryField(
             of = Request.class,
-            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate"})
+            except = {"totalBefore", "deadlineMs", "makerRate", "takerRate", "options", "expiryMs", "stopPrice"})
     private void parse() {
         request.action = ACTIONS[(int) row[ACTION] - 1];
         boolean enters = request.entersOrder();

@@ -134,7 +134,7 @@ public final class Audit {
             if (next.message == null) {
                 caused = matcher.pull(sequence, account -> (account - 1) % omsGroups + 1 == next.omsGroup);
             } else if (next.message.directive != null) {
-                matcher.follow(sequence, next.omsGroup, next.message.directive);
+                caused = matcher.follow(sequence, next.omsGroup, next.message.directive);
             } else if (next.message.request != null) {
                 Request request = accept(next.message.request, next.message.marked, group, sequence);
                 requests.add(request);
@@ -346,6 +346,9 @@ public final class Audit {
                 r.open,
                 r.timeMs,
                 r.makerRate,
-                r.takerRate);
+                r.takerRate,
+                r.reason,
+                r.auction,
+                r.to.indirect);
     }
 }

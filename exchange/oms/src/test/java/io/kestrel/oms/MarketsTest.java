@@ -1,0 +1,191 @@
+package io.kestrel.oms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.FeeRates;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Phase;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Sizes;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.TradingState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Sizes, bands, auctions and orders with further terms, from admission to settlement. Odd accounts are in the first group. */
+class MarketsTest {
+    private static final long FUNDS = 1_000_000;
+
+    private final Exchange exchange = new Exchange(2, 1, 4);
+    private final TradingDesk one = desk(1);
+    private final TradingDesk two = desk(2);
+
+    @Test
+    void sizesBindOrdersAndAmendsButLetALargeOrderShrink() {
+        long large = one.buy(1, 10, 500);
+        set(new OmsChange.SetSizes(1, new Sizes(5, 100, 50, 2_000)));
+        one.buy(1, 100, 4);
+        one.buy(1, 1, 101);
+        one.sell(1, 9, 5);
+        one.sell(1, 21, 100);
+        one.amend(large, 10, 400);
+        one.amend(large, 11, 400);
+        one.amend(large, 10, 4);
+        one.sell(1, 20, 100);
+        assertThat(one.refusals())
+                .containsExactly(
+                        Outcome.TOO_SMALL,
+                        Outcome.TOO_LARGE,
+                        Outcome.TOO_SMALL,
+                        Outcome.TOO_LARGE,
+                        Outcome.TOO_LARGE,
+                        Outcome.TOO_SMALL);
+    }
+
+    @Test
+    void aSweepStopsAtTheEdgeAsItStoodAndTheBandThenFollows() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        LongStream.of(95, 90, 85, 1).forEach(price -> one.buy(1, price, 1));
+        two.sell(1, 1, 9);
+        exchange.drain();
+        assertThat(story(two)).containsExactly("1 at 95", "1 at 90", "7 price_band");
+        two.sell(1, 1, 9);
+        exchange.drain();
+        assertThat(story(two)).containsExactly("1 at 85", "8 price_band");
+        assertSound();
+    }
+
+    @Test
+    void aNewBandCancelsAnotherGroupsOrderThatIsBeyondIt() {
+        two.sell(1, 1, 9);
+        two.sell(1, 500, 1);
+        exchange.drain();
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        assertThat(two.reports(Report.Kind.CANCELLED))
+                .singleElement()
+                .matches(report -> report.reason == CancelReason.PRICE_BAND && report.cause == 0);
+        assertThat(two.openOrders()).containsExactly(2L);
+        assertSound();
+    }
+
+    @Test
+    void anAuctionUncrossesAtOnePriceOnceTheHaltIsOver() {
+        set(new OmsChange.SetFees(0, List.of(new FeeRates(10_000, 50_000))));
+        set(new OmsChange.SetPhase(1, Phase.AUCTION));
+        two.buy(1, 110, 300);
+        two.buy(1, 104, 300);
+        one.sell(1, 1, 400);
+        two.sell(1, 105, 1);
+        exchange.drain();
+        set(new OmsChange.SetTrading(0, TradingState.HALTED));
+        set(new OmsChange.SetPhase(1, Phase.CONTINUOUS));
+        assertThat(oms(2).trades()).isEmpty();
+        set(new OmsChange.SetTrading(0, TradingState.OPEN));
+
+        assertThat(story(two)).containsExactly("1 self_trade", "300 at 104", "100 at 104");
+        assertThat(story(one)).containsExactly("300 at 104", "100 at 104");
+        assertThat(oms(2).trades())
+                .extracting(trade -> trade.takerFee, trade -> trade.makerFee)
+                .containsExactly(tuple(3L, 312L), tuple(1L, 104L));
+        assertSound();
+    }
+
+    @Test
+    void aDelistedInstrumentLosesItsOrdersAndGivesUpItsSymbol() {
+        one.sell(1, 10, 1);
+        exchange.drain();
+        two.buy(1, 5, 2);
+        set(new OmsChange.Delist(1));
+        assertThat(story(one)).containsExactly("1 operator");
+        assertThat(story(two)).containsExactly("2 halted");
+        assertThat(oms(1).machine.alarms()).isEmpty();
+        assertThat(oms(1).change(new OmsChange.SetTrading(1, TradingState.OPEN)).toString())
+                .contains("delisted");
+        set(new OmsChange.ListInstruments(List.of(new Instrument(9, "I1", "0.05", "1", 1, 1, 0))));
+        assertSound();
+    }
+
+    @Test
+    void everyChangeOfStateOrPhaseIsAnnouncedOnce() {
+        set(new OmsChange.SetPhase(1, Phase.POST_ONLY));
+        oms(1).apply(new OmsChange.SetTrading(0, TradingState.HALTED));
+        two.buy(1, 5, 2);
+        exchange.drain();
+        assertThat(oms(2).reports().stream().filter(report -> report.account == 0))
+                .extracting(report -> report.instrument, report -> report.state, report -> report.phase)
+                .containsExactly(
+                        tuple(1, TradingState.OPEN, Phase.POST_ONLY), tuple(0, TradingState.HALTED, Phase.CONTINUOUS));
+    }
+
+    @Test
+    void anAmendKeepsPostOnly() {
+        two.sell(1, 10, 1);
+        Request bid = one.order(1, true, 5, 1);
+        bid.tif = TimeInForce.POST;
+        long order = one.send(bid);
+        exchange.drain();
+        one.amend(order, 10, 1);
+        exchange.drain();
+        assertThat(story(one)).containsExactly("1 post_only");
+    }
+
+    @Test
+    void transfersAreReportedOnlyOnceThatIsAskedFor() {
+        set(new OmsChange.ReportTransfers(true));
+        one.deposit(1, -7);
+        assertThat(one.reports(Report.Kind.TRANSFERRED))
+                .singleElement()
+                .matches(report -> report.asset == 1 && report.units == -7 && report.number == 1);
+    }
+
+    @Test
+    void aStoppedAccountsOrdersAreCancelledByTheOperator() {
+        one.sell(1, 10, 3);
+        oms(1).apply(new OmsChange.StopAccount(1, true, true));
+        exchange.drain();
+        assertThat(story(one)).containsExactly("3 operator");
+    }
+
+    private static List<String> story(TradingDesk desk) {
+        return desk.reports(Report.Kind.FILL, Report.Kind.CANCELLED).stream()
+                .map(report -> report.quantity + " "
+                        + (report.kind == Report.Kind.FILL ? "at " + report.price : report.reason.label()))
+                .toList();
+    }
+
+    private void assertSound() {
+        Map<Integer, Long> surplus = new HashMap<>();
+        for (TestOms oms : exchange.groups) {
+            assertThat(oms.machine.strayResults()).isZero();
+            assertThat(oms.totals()).allMatch(total -> total.frozen() == total.needed());
+            oms.totals()
+                    .forEach(total -> surplus.merge(
+                            total.asset(), total.available() + total.frozen() - total.deposited(), Long::sum));
+        }
+        assertThat(surplus.values()).containsOnly(0L);
+    }
+
+    private void set(OmsChange change) {
+        exchange.groups.forEach(oms -> oms.apply(change));
+        exchange.drain();
+    }
+
+    private TradingDesk desk(int account) {
+        return new TradingDesk(exchange.groupOf(account), account)
+                .deposit(0, FUNDS)
+                .deposit(1, FUNDS)
+                .logIn(0);
+    }
+
+    private TestOms oms(int group) {
+        return exchange.groups.get(group - 1);
+    }
+}
