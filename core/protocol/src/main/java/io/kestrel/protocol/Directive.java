@@ -15,12 +15,15 @@ public sealed interface Directive {
 
     /**
      * Asks for the state of an instrument, or of all for 0, and is answered with a {@link Notice.State}. It undoes no change
-     * that another group has made after {@code seenVersion}.
+     * that another group has made after {@code seenVersion}, except that a restriction undoes an easing which was asked for
+     * before it.
      *
      * @param place its number among all that its sender has sent to this group
+     * @param askedMs when an operator asked for it, by its sender's log, or 0 for a state that is only passed on
      */
     @Tag(TAG_BITS)
-    record SetState(int instrument, TradingState state, long seenVersion, long place) implements Directive {}
+    record SetState(int instrument, TradingState state, long seenVersion, long place, long askedMs)
+            implements Directive {}
 
     /** The same for a state that its sender had before matching could know of it. It always applies, but eases nothing. */
     @Tag(1 << 3 | TAG_BITS)

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * the sequence at which it was set.
  *
  * <p>Any order-management group may ask for a change, and may have been away since it asked. So a change is dropped if it would
- * undo one that its sender had not seen. A group's own changes come in order, and count as seen.
+ * undo one that its sender had not seen. A group's own changes come in order, and count as seen. A restriction that was asked for
+ * after the last easing is never dropped. So clocks can close a book, and never open one.
  *
  * <p>A resume counts as an easing even where the books are open: the halt that it ends may be on its way, or may have closed only
  * some group's admission.
@@ -30,7 +31,8 @@ final class BookStates {
 
     private static final int EASED_VERSION = 4;
     private static final int EASED_BY = 5;
-    private static final int FIELDS = 6;
+    private static final int EASED_MS = 6;
+    private static final int FIELDS = 7;
 
     /** At most a row for each listed instrument. None is removed, so they are numbered from 1. */
     private final Table rows;
@@ -76,7 +78,8 @@ final class BookStates {
         if (eases) {
             mustHaveSeen = rows.get(row, rows.get(row, SET_BY) == omsGroup ? OTHERS_VERSION : VERSION);
         } else {
-            mustHaveSeen = rows.get(row, EASED_BY) == omsGroup ? 0 : rows.get(row, EASED_VERSION);
+            boolean isLater = rows.get(row, EASED_BY) == omsGroup || wish.askedMs() > rows.get(row, EASED_MS);
+            mustHaveSeen = isLater ? 0 : rows.get(row, EASED_VERSION);
         }
         boolean informed = wish.seenVersion() >= mustHaveSeen;
         // A resume of open books undoes nothing here, and its sender will take it as made, so the others must hear of
@@ -84,7 +87,12 @@ final class BookStates {
         if (!informed && !(resumes && before == TradingState.OPEN)) {
             return false;
         }
-        write(wish.instrument(), wish.state(), eases && informed, omsGroup, sequence);
+        row = write(wish.instrument(), wish.state(), omsGroup, sequence);
+        if (eases && informed) {
+            rows.set(row, EASED_VERSION, sequence);
+            rows.set(row, EASED_BY, omsGroup);
+            rows.set(row, EASED_MS, wish.askedMs());
+        }
         return true;
     }
 
@@ -93,25 +101,22 @@ final class BookStates {
         if (wish.onlyAsks()) {
             return false;
         }
-        write(wish.instrument(), wish.state().stricter(stateOf(wish.instrument())), false, omsGroup, sequence);
+        write(wish.instrument(), wish.state().stricter(stateOf(wish.instrument())), omsGroup, sequence);
         return true;
     }
 
     /** A restriction that is repeated gets a new version too, so that an easing which is still on its way cannot undo it. */
-    private void write(int instrument, TradingState state, boolean eases, int omsGroup, long sequence) {
+    private int write(int instrument, TradingState state, int omsGroup, long sequence) {
         TradingState before = stateOf(instrument);
         int row = rows.findOrInsert(instrument, 0);
         if (rows.get(row, SET_BY) != omsGroup) {
             rows.set(row, OTHERS_VERSION, rows.get(row, VERSION));
             rows.set(row, SET_BY, omsGroup);
         }
-        if (eases) {
-            rows.set(row, EASED_VERSION, sequence);
-            rows.set(row, EASED_BY, omsGroup);
-        }
         rows.set(row, STATE, state.ordinal());
         rows.set(row, VERSION, sequence);
         restricted.add(0, (before == TradingState.OPEN ? 1 : 0) - (state == TradingState.OPEN ? 1 : 0));
+        return row;
     }
 
     private TradingState stateOf(int instrument) {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,7 @@ public final class ReferenceMatcher {
         }
     }
 
-    private record Setting(TradingState state, long sequence, int omsGroup, boolean eased) {}
+    private record Setting(TradingState state, long sequence, int omsGroup, boolean eased, long askedMs) {}
 
     private static final class Order {
         final OrderId id;
@@ -236,16 +237,22 @@ public final class ReferenceMatcher {
         if (directive instanceof Directive.SetState wish) {
             boolean resumes = wish.state() == TradingState.OPEN;
             boolean eases = resumes || state(wish.instrument()).isStricterThan(wish.state());
-            boolean undoesUnseen = settings.getOrDefault(wish.instrument(), List.of()).stream()
-                    .anyMatch(old ->
-                            old.omsGroup != omsGroup && old.sequence > wish.seenVersion() && (eases || old.eased));
+            List<Setting> history = settings.getOrDefault(wish.instrument(), List.of());
+            Stream<Setting> undone = eases
+                    ? history.stream()
+                    : history.stream().filter(Setting::eased).reduce((earlier, later) -> later).stream()
+                            .filter(last -> last.askedMs >= wish.askedMs());
+            boolean undoesUnseen =
+                    undone.anyMatch(old -> old.omsGroup != omsGroup && old.sequence > wish.seenVersion());
             if (!undoesUnseen || (resumes && state(wish.instrument()) == TradingState.OPEN)) {
-                set(wish.instrument(), new Setting(wish.state(), sequence, omsGroup, eases && !undoesUnseen));
+                set(
+                        wish.instrument(),
+                        new Setting(wish.state(), sequence, omsGroup, eases && !undoesUnseen, wish.askedMs()));
             }
         } else if (directive instanceof Directive.Restrict wish && !wish.onlyAsks()) {
             set(
                     wish.instrument(),
-                    new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false));
+                    new Setting(wish.state().stricter(state(wish.instrument())), sequence, omsGroup, false, 0));
         } else if (directive instanceof Directive.Protect protect) {
             for (Order order : open.values()) {
                 order.isProtected |=

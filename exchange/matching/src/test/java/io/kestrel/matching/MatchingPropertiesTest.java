@@ -66,11 +66,11 @@ class MatchingPropertiesTest {
                 int instrument = random.nextBoolean() ? 0 : request.instrument;
                 return Optional.ofNullable(
                         switch (random.nextInt(300)) {
-                            case 0 -> new Directive.SetState(instrument, TradingState.HALTED, 0, 1);
+                            case 0 -> new Directive.SetState(instrument, TradingState.HALTED, 0, 1, 0);
                             case 1 -> new Directive.Restrict(instrument, TradingState.CANCEL_ONLY, 1);
                             case 2 -> new Directive.Protect(request.account, request.number - 1);
                             case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 ->
-                                new Directive.SetState(instrument, TradingState.OPEN, 0, 1);
+                                new Directive.SetState(instrument, TradingState.OPEN, 0, 1, 0);
                             default -> null;
                         });
             });

@@ -51,8 +51,9 @@ final class VenueFlow {
                 new Directive.SetBand(instrument, 300 * random.nextInt(4), random.nextBoolean() ? 0 : price());
             case 3, 4, 5, 6, 7, 8 -> new Directive.SetPhase(instrument, PHASES.get(random.nextInt(PHASES.size())));
             case 9 -> new Directive.ClearBook(instrument);
-            case 10 -> new Directive.SetState(random.nextInt(3), TradingState.HALTED, 0, 1);
-            case 11, 12, 13, 14, 15, 16, 17, 18 -> new Directive.SetState(random.nextInt(3), TradingState.OPEN, 0, 1);
+            case 10 -> new Directive.SetState(random.nextInt(3), TradingState.HALTED, 0, 1, 0);
+            case 11, 12, 13, 14, 15, 16, 17, 18 ->
+                new Directive.SetState(random.nextInt(3), TradingState.OPEN, 0, 1, 0);
             default -> null;
         };
     }

@@ -133,7 +133,7 @@ final class Administration {
         } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {
-            setTrading(trading);
+            setTrading(trading, timeMs);
             reporter.announce(trading.instrument(), timeMs);
         } else if (change instanceof StopAccount stop) {
             stop(stop);
@@ -181,14 +181,14 @@ final class Administration {
                 change instanceof OmsChange.Delist ? List.of(state.venue.delist(instrument)) : List.of();
         if (change instanceof OmsChange.Delist) {
             // First, so that no order which another group has admitted can rest after the book is cleared.
-            matching.states.ask(instrument);
+            matching.states.ask(instrument, timeMs);
         }
         directive.ifPresent(told -> matching.directIfFirst(instrument, told));
         reporter.announce(instrument, timeMs);
         return effects;
     }
 
-    private void setTrading(SetTrading trading) {
+    private void setTrading(SetTrading trading, long timeMs) {
         int instrument = trading.instrument();
         refuseIf(
                 instrument != 0 && state.venue.matchingGroup(instrument) == 0,
@@ -201,7 +201,7 @@ final class Administration {
                 "instrument " + instrument + " is retired, because its tick and lot contradict its assets' units");
         state.venue.setState(instrument, trading.state());
         if (!trading.admissionFirst() || trading.state() == TradingState.OPEN) {
-            matching.states.ask(instrument);
+            matching.states.ask(instrument, timeMs);
         }
     }
 

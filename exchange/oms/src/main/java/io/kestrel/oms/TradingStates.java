@@ -51,24 +51,25 @@ final class TradingStates {
     }
 
     /** Asks for the state that a listed instrument, or the venue for 0, has here. */
-    void ask(int instrument) {
+    void ask(int instrument, long timeMs) {
         if (!venue.hasRules5()) {
             return;
         }
         for (int group : instrument == 0 ? venue.matchingGroups() : List.of(venue.matchingGroup(instrument))) {
-            ask(instrument, venue.state(instrument), group);
+            ask(instrument, venue.state(instrument), group, timeMs);
         }
     }
 
-    private void ask(int instrument, TradingState state, int group) {
+    private void ask(int instrument, TradingState state, int group, long askedMs) {
         long seen = versionIn(instrument, group);
-        matching.direct(group, new Directive.SetState(instrument, state, seen, note(instrument, state, group)));
+        matching.direct(
+                group, new Directive.SetState(instrument, state, seen, note(instrument, state, group), askedMs));
     }
 
     /** It changes no state here, so a late copy of the call does no harm. */
-    void askIfRestricted(int instrument) {
+    void askIfRestricted(int instrument, long timeMs) {
         if ((instrument == 0 || venue.matchingGroup(instrument) != 0) && venue.state(instrument) != TradingState.OPEN) {
-            ask(instrument);
+            ask(instrument, timeMs);
         }
     }
 
@@ -120,7 +121,7 @@ final class TradingStates {
                 .orElse(venue.state(0));
         for (int group : venue.matchingGroups()) {
             if (!owners.contains(group) && state.stricter(venueIn(group)) != TradingState.OPEN) {
-                ask(0, state, group);
+                ask(0, state, group, 0);
             }
         }
     }

@@ -73,6 +73,21 @@ class HaltsTest {
         assertEverywhere(TradingState.OPEN);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHaltOutlastsAnEarlierResumeThatReachesMatchingFirst(boolean firstHaltWasHeard) {
+        set(1, 0, TradingState.HALTED);
+        if (firstHaltWasHeard) {
+            set(2, 0, TradingState.HALTED);
+            exchange.drain();
+        }
+        set(1, 0, TradingState.OPEN);
+        oms(2).timeMs = oms(1).timeMs + 1_000;
+        set(2, 0, TradingState.HALTED);
+        exchange.drain();
+        assertEverywhere(TradingState.HALTED);
+    }
+
     @Test
     void theAnswerToAnEarlierResumeDoesNotOpenAdmissionAgain() {
         setEverywhere(TradingState.HALTED);
