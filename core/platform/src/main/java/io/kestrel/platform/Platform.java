@@ -15,6 +15,11 @@ public interface Platform {
     /** Wall-clock time, which may jump either way. */
     long epochMillis();
 
+    /** What the scheduler has counted for the loop. It may take some microseconds. */
+    default ThreadTimes loopTimes() {
+        return ThreadTimes.UNKNOWN;
+    }
+
     RandomGenerator random();
 
     Network network();

@@ -11,6 +11,8 @@ import java.util.List;
  * @param alarms what an operator must see to in the group's state, although the node works
  * @param keepingUp from a leader: itself, and the admitted followers that are live and have nearly all of the log. Empty
  *     from any other node
+ * @param remark why it is slow or has given up the lead, although it works; or empty
+ * @param processorPercent how much of the processor time that it wants it gets; zero if that is not known
  */
 public record NodeStatus(
         String name,
@@ -27,7 +29,9 @@ public record NodeStatus(
         List<Output> outputs,
         List<Input> inputs,
         @Since(2) List<String> alarms,
-        @Since(4) List<String> keepingUp) {
+        @Since(4) List<String> keepingUp,
+        @Since(5) String remark,
+        @Since(5) int processorPercent) {
     /** In the refusal of an outside key by a process that is running, but cut off. */
     public static final String CANNOT_TELL = "cannot tell whether the key has been revoked";
 
@@ -63,7 +67,9 @@ public record NodeStatus(
                 outputs,
                 inputs,
                 List.of(),
-                List.of());
+                List.of(),
+                "",
+                0);
     }
 
     /** The settings of Kafka that weaken a promise, as this node last saw them. */
@@ -75,14 +81,18 @@ public record NodeStatus(
     }
 
     public NodeStatus withAlarms(List<String> raised) {
-        return with(raised, keepingUp);
+        return with(raised, keepingUp, remark, processorPercent);
     }
 
     public NodeStatus withKeepingUp(List<String> names) {
-        return with(alarms, names);
+        return with(alarms, names, remark, processorPercent);
     }
 
-    private NodeStatus with(List<String> raised, List<String> names) {
+    public NodeStatus withHealth(String said, int percent) {
+        return with(alarms, keepingUp, said, percent);
+    }
+
+    private NodeStatus with(List<String> raised, List<String> names, String said, int percent) {
         return new NodeStatus(
                 name,
                 role,
@@ -98,7 +108,9 @@ public record NodeStatus(
                 outputs,
                 inputs,
                 raised,
-                names);
+                names,
+                said,
+                percent);
     }
 
     /**

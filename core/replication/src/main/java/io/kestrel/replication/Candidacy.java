@@ -3,10 +3,15 @@ package io.kestrel.replication;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Pressure;
+import java.util.concurrent.TimeUnit;
 
 /** How fit this node is to lead, whatever its role. That decides who stands first or takes over, and never a vote. */
 final class Candidacy {
+    /** For this long {@code status} says why a node gave up the lead. */
+    private static final long EXPLAIN_NS = 600_000_000_000L;
+
     final Backoff givingWay = new Backoff();
+    final Stamina stamina;
 
     Pressure diskPressure = Pressure.NONE;
     long lostPackets;
@@ -21,6 +26,8 @@ final class Candidacy {
     private final Applier applier;
     private final Installer installer;
 
+    private String gaveWay = "";
+    private long gaveWayNs;
     private boolean standsIn;
     private long standsInUntilNs;
 
@@ -29,6 +36,7 @@ final class Candidacy {
         this.settings = settings;
         this.history = history;
         this.applier = applier;
+        this.stamina = new Stamina(platform, applier.cost);
         this.installer = installer;
     }
 
@@ -76,7 +84,9 @@ final class Candidacy {
     /** How much later than others this node stands, because it could not serve at once. */
     long reluctanceNs() {
         long timeoutNs = settings.electionTimeoutNs();
-        return Math.min(applier.backlogNs() / 2, 2 * timeoutNs) + (diskPressure == Pressure.NONE ? 0 : timeoutNs);
+        return Math.min(applier.backlogNs() / 2, 2 * timeoutNs)
+                + (diskPressure == Pressure.NONE ? 0 : timeoutNs)
+                + (stamina.share.isStarved() ? timeoutNs / 2 : 0);
     }
 
     PeerMessage.Fitness fitness() {
@@ -85,7 +95,23 @@ final class Candidacy {
                 applier.backlogNs(),
                 history.store.worstRecentSyncNs(platform.nanoTime()),
                 ownDiskPressure(),
-                !history.membership.isBinding() && !installer.isBusy());
+                !history.membership.isBinding() && !installer.isBusy(),
+                stamina.share.percent(),
+                stamina.applyingPercent());
+    }
+
+    void onGivingWay(String heir, String reason) {
+        gaveWayNs = platform.nanoTime();
+        givingWay.onUsed(gaveWayNs);
+        gaveWay = " to " + heir + ", because " + reason;
+    }
+
+    /** What an operator should know of a node that works. */
+    String remark(long nowNs, boolean leads) {
+        if (!leads && !gaveWay.isEmpty() && nowNs - gaveWayNs < EXPLAIN_NS) {
+            return "gave way " + TimeUnit.NANOSECONDS.toSeconds(nowNs - gaveWayNs) + " s ago" + gaveWay;
+        }
+        return stamina.share.isStarved() ? stamina.share.describe() : "";
     }
 
     Pressure ownDiskPressure() {

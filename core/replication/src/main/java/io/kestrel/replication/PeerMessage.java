@@ -162,6 +162,8 @@ public sealed interface PeerMessage {
      * @param backlogNs about how long the rest of its log would take to apply
      * @param syncNs how long its syncs have been taking
      * @param unbound its roll is not binding, as after a snapshot that an older release wrote
+     * @param processorPercent how much of the processor time that it wants it gets; zero if that is not known
+     * @param applyingPercent how much of its time goes on applying; likewise
      */
     @Tag(16)
     record Fitness(
@@ -169,8 +171,11 @@ public sealed interface PeerMessage {
             long backlogNs,
             long syncNs,
             Pressure disk,
-            @Since(4) boolean unbound) implements PeerMessage {
-        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false);
+            @Since(4) boolean unbound,
+            @Since(5) int processorPercent,
+            @Since(5) int applyingPercent)
+            implements PeerMessage {
+        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false, 0, 0);
     }
 
     /**

@@ -102,6 +102,7 @@ public final class Replica implements Leadership {
         peers.follow(roles.isForced() && !(roles.current() instanceof Leader));
         peers.poll(nowNs);
         clock.poll(nowNs);
+        candidacy.stamina.poll(nowNs);
         if (roles.current() instanceof Leader leader) {
             leader.commit(nowNs);
             machine.onCommit(history.commitIndex(), nowNs);
@@ -313,7 +314,8 @@ public final class Replica implements Leadership {
             String trouble, long digest, List<NodeStatus.Output> outputs, List<NodeStatus.Input> inputs) {
         return new StatusReport(this)
                 .with(trouble, digest, outputs, inputs)
-                .withKeepingUp(roles.current() instanceof Leader leader ? leader.keepingUp() : List.of());
+                .withKeepingUp(roles.current() instanceof Leader leader ? leader.keepingUp() : List.of())
+                .withHealth(candidacy.remark(lastCycleNs, isLeading()), candidacy.stamina.share.percent());
     }
 
     public void measure(Readings out) {

@@ -156,21 +156,35 @@ final class Succession {
         }
         Pressure disk = candidacy.ownDiskPressure();
         long syncNs = history.store.usualSyncNs();
+        Stamina stamina = candidacy.stamina;
         if (applier.appliedIndex() < firstIndex) {
             giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
         } else if (disk != Pressure.NONE) {
             giveWayTo(follower -> follower.fitness.disk().compareTo(disk) < 0, "this node is short of room");
+        } else if (stamina.share.isStarved()) {
+            giveWayTo(
+                    follower -> isAbreast(follower) && stamina.share.isOutdoneBy(follower.fitness.processorPercent()),
+                    "this node is short of processor time: " + stamina.share.describe());
         } else if (syncNs > timeoutNs / 2) {
             giveWayTo(
                     follower -> isReady(follower) && follower.fitness.syncNs() < syncNs / 4,
                     "this node's disk is slow");
+        } else if (stamina.isLabouring()) {
+            giveWayTo(
+                    follower -> isAbreast(follower) && stamina.isMuchQuicker(follower.fitness),
+                    "this node applies the log several times more slowly");
         }
+    }
+
+    /** Whether it has done the same work as this node, and has a disk that would not have it give way in turn. */
+    private boolean isAbreast(Progress follower) {
+        return isReady(follower) && follower.fitness.syncNs() < Math.max(timeoutNs, history.store.usualSyncNs());
     }
 
     private void giveWayTo(Predicate<Progress> better, String reason) {
         best(better).ifPresent(follower -> {
             platform.log("handing over to " + follower.name + ", because " + reason);
-            candidacy.givingWay.onUsed(platform.nanoTime());
+            candidacy.onGivingWay(follower.name, reason);
             appoint(follower);
         });
     }

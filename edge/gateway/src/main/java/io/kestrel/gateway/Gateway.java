@@ -6,6 +6,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.ProcessorShare;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
@@ -51,7 +52,9 @@ public final class Gateway {
     }
 
     public NodeStatus status() {
-        return StatusDesk.serving(name, sessions.trouble(), sessions.reportsSeen());
+        ProcessorShare share = sessions.processorShare();
+        return StatusDesk.serving(name, sessions.trouble(), sessions.reportsSeen())
+                .withHealth(share.isStarved() ? share.describe() : "", share.percent());
     }
 
     private final class Door implements Link.Listener {

@@ -50,6 +50,7 @@ final class StatusJson {
         json.writeStringField("data_dir", node.config().dataDir().toString());
         json.writeStringField("address", node.config().address().toString());
         json.writeStringField("note", node.note());
+        json.writeStringField("remark", node.remark());
         NodeStatus replica = node.replica();
         if (replica != null) {
             json.writeStringField("leader", replica.leader());

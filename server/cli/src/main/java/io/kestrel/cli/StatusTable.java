@@ -52,7 +52,9 @@ final class StatusTable {
                 node.role(),
                 replica == null ? NONE : replica.term(),
                 replica == null ? NONE : replica.appliedIndex(),
-                node.note());
+                Stream.of(node.note(), node.remark())
+                        .filter(said -> !said.isEmpty())
+                        .collect(Collectors.joining("; ")));
     }
 
     private static List<?> row(StreamState stream) {

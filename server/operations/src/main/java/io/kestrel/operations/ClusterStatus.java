@@ -41,7 +41,13 @@ public record ClusterStatus(List<NodeState> nodes, List<StreamState> streams, Li
             long term,
             long pid,
             String note,
-            @Nullable NodeStatus replica) {
+            @Nullable NodeStatus replica,
+            String remark) {
+        public NodeState(
+                NodeConfig config, String role, long term, long pid, String note, @Nullable NodeStatus replica) {
+            this(config, role, term, pid, note, replica, "");
+        }
+
         public String name() {
             return config.name();
         }

@@ -77,7 +77,13 @@ final class Survey {
             }
             if (said != null) {
                 return new NodeState(
-                        node, said.role(), said.term(), pid, said.waitingFor(), node.isReplica() ? said : null);
+                        node,
+                        said.role(),
+                        said.term(),
+                        pid,
+                        said.waitingFor(),
+                        node.isReplica() ? said : null,
+                        said.remark());
             }
             String cause =
                     String.valueOf(failure.getMessage()).replace(node.name() + " at " + node.address() + ": ", "");

@@ -4,6 +4,7 @@ import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.ThreadTimes;
 import io.kestrel.platform.Worker;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.ManualIoEventLoop;
@@ -13,6 +14,8 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Inet4Address;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,6 +243,18 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     @Override
     public long epochMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public ThreadTimes loopTimes() {
+        try {
+            String[] fields =
+                    Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1);
+            return new ThreadTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+        } catch (IOException e) {
+            // A flood of connections can use up the descriptors, which must not stop a node.
+            return ThreadTimes.UNKNOWN;
+        }
     }
 
     @Override

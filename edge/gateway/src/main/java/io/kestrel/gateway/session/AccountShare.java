@@ -26,6 +26,9 @@ final class AccountShare {
     /** The longest that a round of its requests, cancels included, waits for this share. */
     private static final long MOST_REQUEST_DEBT_NS = SECOND_NS / 5;
 
+    /** A trader who was sent away and comes back may know no other gateway, and is left alone for this long. */
+    private static final long STAY_NS = 60 * SECOND_NS;
+
     private final Platform platform;
     private final Allowance logons;
     private final Allowance waste;
@@ -34,6 +37,7 @@ final class AccountShare {
     private final long burstNs;
     private long countedRequest;
     private long countedNs;
+    private long staysUntilNs;
 
     AccountShare(Platform platform, long retentionBytes) {
         long burstRequests = Math.max(1, retentionBytes / RETENTION_PARTS / REPORT_BYTES_PER_REQUEST);
@@ -41,6 +45,7 @@ final class AccountShare {
         this.burstNs = Math.max(5 * SECOND_NS, Math.min(RETENTION_PERIOD_NS, burstRequests * requestNs));
         this.requests = new Allowance(platform.nanoTime(), burstNs, MOST_REQUEST_DEBT_NS);
         this.countedNs = platform.nanoTime();
+        this.staysUntilNs = countedNs;
         this.platform = platform;
         this.logons = new Allowance(platform.nanoTime(), 2 * SECOND_NS, SECOND_NS);
         this.waste = new Allowance(platform.nanoTime(), 5 * SECOND_NS, 2 * SECOND_NS);
@@ -54,6 +59,14 @@ final class AccountShare {
             logons.spend(nowNs, LOGON_NS);
         }
         return waitNs;
+    }
+
+    boolean maySendAway(long nowNs) {
+        return nowNs - staysUntilNs >= 0;
+    }
+
+    void onSentAway(long nowNs) {
+        staysUntilNs = nowNs + STAY_NS;
     }
 
     void onWaste() {

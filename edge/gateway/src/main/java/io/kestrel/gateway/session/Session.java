@@ -340,6 +340,24 @@ public final class Session {
         }
     }
 
+    boolean maySendAway(long nowNs) {
+        return lane != null && stage == Stage.OPEN && sessions.shareOf(account).maySendAway(nowNs);
+    }
+
+    /** To cancel-on-disconnect this is like the gateway's death: the orders stay if the trader is back within a lease's time. */
+    void sendAway(long nowNs, String cause) {
+        if (closed) {
+            return;
+        }
+        sessions.shareOf(account).onSentAway(nowNs);
+        loginSent = false;
+        close(CloseCause.UNAVAILABLE, cause);
+        sessions.timers()
+                .at(
+                        nowNs + TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS),
+                        () -> requireNonNull(group).logOut(account, logon.token()));
+    }
+
     /** Ends the session. Whatever has reached order management still takes effect. */
     public void close(CloseCause cause, String detail) {
         if (closed) {
@@ -349,6 +367,7 @@ public final class Session {
         cancelDeadline();
         sessions.traffic.onClose(this, cause);
         sessions.placement.forget(this);
+        sessions.relief.sessions.remove(this);
         if (lane != null) {
             lane.close();
         }

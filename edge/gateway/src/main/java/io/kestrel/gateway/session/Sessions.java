@@ -2,9 +2,11 @@ package io.kestrel.gateway.session;
 
 import io.kestrel.client.Timers;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.ProcessorShare;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
@@ -29,6 +31,7 @@ public final class Sessions {
     final Platform platform;
     final Placement placement = new Placement();
     final Traffic traffic;
+    final Relief relief;
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
@@ -44,11 +47,13 @@ public final class Sessions {
         this.nodeKey = nodeKey;
         this.polledNs = platform.nanoTime();
         this.retentionBytes = config.tuning().reportRetentionBytes();
+        this.relief = new Relief(platform, nodeKey);
         onGrowth(config);
     }
 
     /** Links to the order-management groups that are new in the cluster's file. */
     public void onGrowth(ClusterConfig config) {
+        relief.setGateways(config.members(NodeConfig.GATEWAY));
         while (groups.size() < config.groups("oms")) {
             OmsGroup group = new OmsGroup(platform, config, groups.size() + 1, nodeKey);
             groups.add(group);
@@ -63,9 +68,14 @@ public final class Sessions {
     public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         Session session = new Session(this, identity, logon, port, openedNs);
         traffic.onOpen();
+        relief.sessions.add(session);
         // Later, so that a port is never called before it knows its session.
         timers.at(platform.nanoTime(), session::start);
         return session;
+    }
+
+    public ProcessorShare processorShare() {
+        return relief.share;
     }
 
     public Timers timers() {
@@ -108,6 +118,7 @@ public final class Sessions {
     /** Sends what the sessions were given in this cycle, and returns whether work is left. */
     public boolean poll(long nowNs) {
         polledNs = nowNs;
+        relief.poll(nowNs);
         boolean more = timers.poll(nowNs);
         for (int i = 0; i < groups.size(); i++) {
             groups.get(i).poll(nowNs);

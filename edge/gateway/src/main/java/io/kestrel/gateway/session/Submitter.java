@@ -238,7 +238,15 @@ final class Submitter implements GroupLink.Listener {
             int before = backlog.bytes();
             Submission.request(backlog.tail(), session, request);
             count(backlog.bytes() - before);
-            if (!queued) {
+            if (!queued
+                    && !closed
+                    && request.deadlineMs != 0
+                    && request.deadlineMs < clock.timeAt(polledNs)
+                    && hasRound()) {
+                // More is waiting in its socket, of which one read for each turn would be too little.
+                queued = true;
+                turns.addFirst(this);
+            } else if (!queued) {
                 queue();
             }
             if (backlog.bytes() > PAUSE_BYTES) {

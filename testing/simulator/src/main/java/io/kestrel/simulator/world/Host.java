@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.platform.ThreadTimes;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,6 +32,9 @@ public final class Host {
     private Runnable onStop = () -> {};
     private boolean powered = true;
     private long awakeSinceNs;
+    private ThreadTimes counted = new ThreadTimes(1, 0);
+    private long countedNs;
+    private int processorPercent = 100;
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
     private long stepNs;
@@ -151,6 +155,20 @@ public final class Host {
         note(ns > 0 ? "has a slow processor" : "has a quick processor again");
         stepNs = ns;
         awakeSinceNs = world.nowNs();
+    }
+
+    /** Has the scheduler count the loop as always ready, and running for this part of the time. That alone slows nothing. */
+    public void setProcessorPercent(int percent) {
+        note("gets " + percent + "% of a processor");
+        counted = loopTimes();
+        countedNs = world.nowNs();
+        processorPercent = percent;
+    }
+
+    ThreadTimes loopTimes() {
+        long sinceNs = world.nowNs() - countedNs;
+        long runNs = sinceNs * processorPercent / 100;
+        return new ThreadTimes(counted.runNs() + runNs, counted.waitNs() + sinceNs - runNs);
     }
 
     /** Makes the turn that is under way take this much longer. */

@@ -7,6 +7,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.ThreadTimes;
 import io.kestrel.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -63,6 +64,11 @@ final class SimProcess implements Platform, Network {
     @Override
     public long epochMillis() {
         return host.epochMillis();
+    }
+
+    @Override
+    public ThreadTimes loopTimes() {
+        return host.loopTimes();
     }
 
     @Override
