@@ -204,12 +204,20 @@ public final class NearFollower implements GroupLink.Members {
         boolean hurried = chosen == null || (late && nowNs - owedNs >= LEAST_PROBE_GAP_NS);
         long gapNs = hurried ? 0 : !awaited || stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : stillNs / 2;
         if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
-            if (chosen == null || group.isLeader(chosen.link)) {
+            if (chosen == null || group.isLeader(chosen.link) || isSilent(chosen, nowNs)) {
                 moveTo(best(nowNs));
             }
             chooseSecond(nowNs);
             probe(nowNs);
         }
+    }
+
+    /** While the stream stands still no member falls behind, but the reader may be waiting for an answer all the same. */
+    private boolean isSilent(View member, long nowNs) {
+        return second != null
+                && second.unanswered == 0
+                && member.unanswered == MOST_UNANSWERED
+                && nowNs - member.askedNs[0] > STALE_NS + member.roundTripNs;
     }
 
     private void chooseSecond(long nowNs) {

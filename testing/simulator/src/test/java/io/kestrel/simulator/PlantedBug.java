@@ -2,7 +2,9 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.exchange.SecondFollowerTest;
 import io.kestrel.simulator.exchange.SlowLinksTest;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Mistakes in production source, each a text substitution. A space in the original stands for any white space. */
@@ -142,6 +144,19 @@ enum PlantedBug {
             "+ Math.min(chosen.roundTripNs, nearNs)",
             "",
             () -> new SlowLinksTest().aGatewayThatHearsTheLeaderFirstStopsMoving(170)),
+    SECOND_FOLLOWER_TRUSTED_BEFORE_IT_KNOWS_AN_ACCOUNT(
+            "gateway/session/Reading",
+            "|| tap.hasAllAccounts()",
+            "|| true",
+            () -> List.of(0, 1)
+                    .forEach(follower -> new SecondFollowerTest()
+                            .aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(follower))),
+    DISTANT_GROUP_TAKEN_FOR_A_SILENT_LEADER(
+            "protocol/GroupLink",
+            "&& outranLeader",
+            "",
+            () -> List.of(0L, 100L, 200L, 300L, 400L)
+                    .forEach(new SlowLinksTest()::aGroupThatIsAllFarAwayKeepsItsLeader)),
     TRIM_FORGOTTEN_AT_A_RESTART(
             "stream/MessageBuffer",
             "files.write(trimNote);",

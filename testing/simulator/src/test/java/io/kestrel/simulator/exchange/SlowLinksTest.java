@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.config.Tuning;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However the links' lasting delays differ, a trade waits for little more than those on its way add up to. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -85,6 +88,26 @@ public class SlowLinksTest {
         assertThat(TradeWaits.measure(exchange, 3 * SECONDS).toTraders.ms())
                 .isPositive()
                 .isLessThan(WORK_MS);
+    }
+
+    /** The round trip is longer than a leader may be silent. Whether followers seemed nearer depended on their probes' phase. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100, 200, 300, 400})
+    public void aGroupThatIsAllFarAwayKeepsItsLeader(long phaseMs) {
+        SlowLinks links = open(new World(1), new Shape(3, 1, 1, 1, TUNING));
+        Exchange exchange = links.exchange();
+        TradeWaits.keepTrading(exchange, phaseMs * MILLIS);
+        List<String> handovers = new ArrayList<>();
+        exchange.world().trace().onEvent((host, event) -> {
+            if (event.startsWith("handing over")) {
+                handovers.add(host + " " + event);
+            }
+        });
+        links.delay("oms", "matching", () -> 300 * MILLIS);
+        links.delay("matching", "oms", () -> 300 * MILLIS);
+        TradeWaits.keepTrading(exchange, 4 * SECONDS);
+
+        assertThat(handovers).isEmpty();
     }
 
     static LongStream seeds() {

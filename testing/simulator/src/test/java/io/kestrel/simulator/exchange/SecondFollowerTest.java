@@ -1,0 +1,136 @@
+package io.kestrel.simulator.exchange;
+
+import static io.kestrel.protocol.TimeInForce.GTC;
+import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway reads from both followers. Which of them it has chosen is random, so each test takes them in turn. */
+public class SecondFollowerTest {
+    private static final int ALICE = TradingFloor.FIRST_ACCOUNT;
+
+    private final TradingFloor floor = new TradingFloor();
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void noAnswerWaitsForAFollowerThatHasStopped(int follower) {
+        Seat alice = settled();
+        floor.world.network().cut(List.of(follower(follower)), List.of(floor.gatewayHost));
+        long cutNs = floor.world.nowNs();
+        trade(alice, 10);
+
+        // Leaving a follower takes at least 40 ms.
+        assertThat(floor.world.nowNs() - cutNs).isLessThan(30 * World.MILLIS);
+        floor.world.network().mendAll();
+        floor.world.runFor(World.SECONDS);
+        assertThat(alice.answers).hasSize(20).containsOnly(Outcome.ACCEPTED);
+        assertThat(alice.disconnects).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLogonWaitsOnlyBrieflyForAFrozenFollower(int follower) {
+        logsOnDespite(follower, Host::pause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLogonWaitsOnlyBrieflyForAFollowerThatIsCutOffFromItsGroup(int follower) {
+        logsOnDespite(
+                follower,
+                cut -> floor.world.network().cut(List.of(follower(1 - follower), leader()), List.of(cut)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFrozenFollowerIsLeftEvenWhileNobodyTrades(int follower) {
+        settled();
+        follower(follower).pause();
+        long frozenNs = floor.world.nowNs();
+        floor.logOn(ALICE + 1, WATCHED);
+
+        assertThat(floor.world.nowNs() - frozenNs).isLessThan(800 * World.MILLIS);
+    }
+
+    /** The quicker follower passes the logon's answer before it has heard of the account. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    public void aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(int follower) {
+        Seat alice = settled();
+        floor.world.network().delay(floor.gatewayHost, follower(follower), 35 * World.MILLIS);
+        floor.world.network().delay(follower(1 - follower), floor.gatewayHost, 10 * World.MILLIS);
+        for (int account = ALICE + 1; account < ALICE + 10; account++) {
+            long startNs = floor.world.nowNs();
+            Seat seat = floor.logOn(account, WATCHED);
+            trade(seat, 2);
+
+            assertThat(floor.world.nowNs() - startNs).isLessThan(200 * World.MILLIS);
+            assertThat(seat.disconnects).isEmpty();
+        }
+        assertThat(alice.disconnects).isEmpty();
+    }
+
+    @Test
+    void aLoopWithNoTradersReadsOnceAndSeldomAsksWhereTheStreamEnds() {
+        Seat elsewhere = floor.logOn(ALICE, TradingFloor.OTHER);
+        floor.world.runFor(World.SECONDS);
+        List<Host> senders = new ArrayList<>();
+        List<Host> asked = new ArrayList<>();
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.Picked && link.remote().equals(floor.gatewayHost)) {
+                senders.add(link.local());
+            } else if (message instanceof NodeMessage.GetEnd && link.local().equals(floor.gatewayHost)) {
+                asked.add(link.remote());
+            }
+        });
+        for (long endNs = floor.world.nowNs() + World.SECONDS; floor.world.nowNs() < endNs; ) {
+            trade(elsewhere, 1);
+        }
+
+        assertThat(senders.stream().distinct()).hasSize(1);
+        assertThat(asked).hasSizeBetween(9, 18);
+    }
+
+    private void logsOnDespite(int follower, Consumer<Host> fault) {
+        Seat alice = settled();
+        fault.accept(follower(follower));
+        long faultNs = floor.world.nowNs();
+        trade(alice, 1);
+        Seat bob = floor.logOn(ALICE + 1, WATCHED);
+
+        assertThat(floor.world.nowNs() - faultNs).isLessThan(150 * World.MILLIS);
+        assertThat(bob.disconnects).isEmpty();
+    }
+
+    private Seat settled() {
+        Seat alice = floor.logOn(ALICE, WATCHED);
+        floor.world.runFor(World.SECONDS);
+        trade(alice, 10);
+        return alice;
+    }
+
+    private void trade(Seat seat, int orders) {
+        seat.order(orders, true, GTC);
+        floor.await("all are answered", () -> seat.session.unanswered() == 0);
+    }
+
+    private Host leader() {
+        return floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+    }
+
+    private Host follower(int index) {
+        Group oms = floor.exchange.group("oms-1");
+        return oms.others(floor.exchange.awaitLeader(oms)).get(index).host();
+    }
+}
