@@ -250,13 +250,6 @@ public final class GroupLink {
         private String rejection = "";
         private boolean belongs;
         private String stranger = "";
-        private int unanswered;
-
-        /** How many of those probes are older than the first that the leader has missed. */
-        private int olderUnanswered;
-
-        /** It has answered a later probe than the leader has. Otherwise the whole group may just be far away. */
-        private boolean outranLeader;
 
         Standby(Member member) {
             this.member = member;
@@ -266,23 +259,15 @@ public final class GroupLink {
         void poll(long nowNs, boolean quick) {
             dialer.poll(nowNs);
             Link link = dialer.link();
-            if (missedProbes <= 1) {
-                olderUnanswered = unanswered;
-                outranLeader = false;
-            }
+            // The others are asked one probe early. If they are as slow to answer as the leader, the group is just far away.
             boolean missed = missedProbes >= LOST_PROBES - 1 && (listener.needsLeader() || listener.takesStandIn());
             if (link != null && (nowNs - probedNs > PROBE_NS || (quick && (missed || link.equals(leader))))) {
                 if (probedNs - heardNs > SILENT_NS) {
                     dialer.redial();
                 }
                 // On a silent link the word would arrive once the cut has healed, and seem to be about a later leader.
-                boolean stranded = belongs
-                        && missedProbes == LOST_PROBES
-                        && outranLeader
-                        && listener.needsLeader()
-                        && heardNs - probedNs > 0;
+                boolean stranded = belongs && missedProbes == LOST_PROBES && listener.needsLeader() && heardNs - probedNs > 0;
                 probedNs = nowNs;
-                unanswered++;
                 send(link, new NodeMessage.Watch(stranded));
             }
         }
@@ -300,8 +285,6 @@ public final class GroupLink {
         public void onOpen(Link link) {
             heardNs = platform.nanoTime();
             probedNs = heardNs;
-            unanswered = 1;
-            olderUnanswered = 0;
             send(link, new NodeMessage.Watch(false));
         }
 
@@ -317,9 +300,6 @@ public final class GroupLink {
                 rejection = rejected.cause();
             } else if (message instanceof NodeMessage.Leadership claim) {
                 rejection = "";
-                outranLeader |= olderUnanswered == 0;
-                unanswered = Math.max(0, unanswered - 1);
-                olderUnanswered = Math.max(0, olderUnanswered - 1);
                 onClaim(link, claim);
             } else if (everyone != null && belongs) {
                 everyone.onMessage(link, message);

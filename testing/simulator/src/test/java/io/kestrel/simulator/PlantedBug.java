@@ -153,10 +153,9 @@ enum PlantedBug {
                             .aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(follower))),
     DISTANT_GROUP_TAKEN_FOR_A_SILENT_LEADER(
             "protocol/GroupLink",
-            "&& outranLeader",
-            "",
-            () -> List.of(0L, 100L, 200L, 300L, 400L)
-                    .forEach(new SlowLinksTest()::aGroupThatIsAllFarAwayKeepsItsLeader)),
+            "LOST_PROBES - 1",
+            "LOST_PROBES",
+            () -> new SlowLinksTest().aGroupThatIsAllFarAwayKeepsItsLeader(0)),
     TRIM_FORGOTTEN_AT_A_RESTART(
             "stream/MessageBuffer",
             "files.write(trimNote);",

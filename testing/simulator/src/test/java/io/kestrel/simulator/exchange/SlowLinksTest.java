@@ -96,7 +96,6 @@ public class SlowLinksTest {
     public void aGroupThatIsAllFarAwayKeepsItsLeader(long phaseMs) {
         SlowLinks links = open(new World(1), new Shape(3, 1, 1, 1, TUNING));
         Exchange exchange = links.exchange();
-        TradeWaits.keepTrading(exchange, phaseMs * MILLIS);
         List<String> handovers = new ArrayList<>();
         exchange.world().trace().onEvent((host, event) -> {
             if (event.startsWith("handing over")) {
@@ -105,6 +104,10 @@ public class SlowLinksTest {
         });
         links.delay("oms", "matching", () -> 300 * MILLIS);
         links.delay("matching", "oms", () -> 300 * MILLIS);
+        TradeWaits.keepTrading(exchange, 2 * SECONDS + phaseMs * MILLIS);
+        Host leader = exchange.awaitLeader(exchange.group("oms-1")).host();
+        leader.crash();
+        leader.start();
         TradeWaits.keepTrading(exchange, 4 * SECONDS);
 
         assertThat(handovers).isEmpty();
