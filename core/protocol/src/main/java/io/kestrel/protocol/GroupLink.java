@@ -259,14 +259,16 @@ public final class GroupLink {
         void poll(long nowNs, boolean quick) {
             dialer.poll(nowNs);
             Link link = dialer.link();
-            // The others are asked one probe early. If they are as slow to answer as the leader, the group is just far away.
+            // The others are asked one probe early. If they are as slow to answer as the leader, the group is just far
+            // away.
             boolean missed = missedProbes >= LOST_PROBES - 1 && (listener.needsLeader() || listener.takesStandIn());
             if (link != null && (nowNs - probedNs > PROBE_NS || (quick && (missed || link.equals(leader))))) {
                 if (probedNs - heardNs > SILENT_NS) {
                     dialer.redial();
                 }
                 // On a silent link the word would arrive once the cut has healed, and seem to be about a later leader.
-                boolean stranded = belongs && missedProbes == LOST_PROBES && listener.needsLeader() && heardNs - probedNs > 0;
+                boolean stranded =
+                        belongs && missedProbes == LOST_PROBES && listener.needsLeader() && heardNs - probedNs > 0;
                 probedNs = nowNs;
                 send(link, new NodeMessage.Watch(stranded));
             }

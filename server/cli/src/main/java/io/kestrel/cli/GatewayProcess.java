@@ -14,7 +14,6 @@ final class GatewayProcess {
     private static final int MAX_LOOPS = 4;
     private static final int FEW_ACCOUNTS = 100;
     private static final int ACCOUNTS_PER_LOOP = 5_000;
-    private static final long PACE_NS = 400_000;
 
     private GatewayProcess() {}
 
@@ -25,10 +24,13 @@ final class GatewayProcess {
         Writers writers = new Writers(name + ".w", (int) loops);
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
-            loop.execute(() -> loop.pace(PACE_NS));
             loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
                     .knowingRevocationsWhile(revoked::isCurrent));
+            loop.execute(() -> loop.add(nowNs -> {
+                loop.pace(gateway.sessions().pollIntervalNs());
+                return false;
+            }));
             start.probes().add(loop, gateway.sessions()::measure);
             start.watch().onGrowth(loop, gateway.sessions()::onGrowth);
         }

@@ -149,8 +149,8 @@ enum PlantedBug {
             "|| tap.hasAllAccounts()",
             "|| true",
             () -> List.of(0, 1)
-                    .forEach(follower -> new SecondFollowerTest()
-                            .aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(follower))),
+                    .forEach(follower ->
+                            new SecondFollowerTest().aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(follower))),
     DISTANT_GROUP_TAKEN_FOR_A_SILENT_LEADER(
             "protocol/GroupLink",
             "LOST_PROBES - 1",

@@ -26,6 +26,10 @@ public final class Sessions {
     static final long LEAST_QUEUED_BYTES = 32 << 10;
 
     private static final long SHARED_QUEUED_BYTES = 64 << 20;
+
+    /** See journal/gateway-pace.md. */
+    private static final int POLLS_PER_ANSWER = 32;
+
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 
     final Platform platform;
@@ -76,6 +80,14 @@ public final class Sessions {
 
     public ProcessorShare processorShare() {
         return relief.share;
+    }
+
+    /**
+     * How long the loop may let input gather between polls. It is a small part of what an answer takes anyway, so it suits a
+     * quick disk as well as a slow one, and batches grow by themselves when the venue falls behind.
+     */
+    public long pollIntervalNs() {
+        return traffic.usualWaitNs() / POLLS_PER_ANSWER;
     }
 
     public Timers timers() {

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class Traffic {
     private static final int SAMPLE_EVERY = 16;
     private static final int MAX_SAMPLES = 1 << 15;
+    private static final int SMOOTHED_SAMPLES = 32;
+
+    /** A longer wait counts as this, so that a failover is soon forgotten. */
+    private static final long LONGEST_USUAL_NS = 12_800_000;
 
     private static final EnumSet<Outcome> OF_LOGINS = EnumSet.range(Outcome.UNKNOWN_ACCOUNT, Outcome.GATEWAY_LOST);
 
@@ -37,9 +41,15 @@ final class Traffic {
     private int samples;
     private long requests;
     private long sessions;
+    private long usualWaitNs;
 
     Traffic(Platform platform) {
         this.platform = platform;
+    }
+
+    /** How long answers have lately taken, or zero before the first. */
+    long usualWaitNs() {
+        return usualWaitNs;
     }
 
     void onOpen() {
@@ -65,7 +75,7 @@ final class Traffic {
         Sample before = null;
         for (Sample at = session.oldestSample; at != null && at.request <= report.request; at = at.next) {
             if (at.request == report.request) {
-                waits.record(platform.nanoTime() - at.startNs);
+                record(platform.nanoTime() - at.startNs);
                 release(session, before, at);
                 return;
             }
@@ -92,6 +102,11 @@ final class Traffic {
         for (CloseCause cause : CloseCause.values()) {
             out.add(Metric.SESSIONS_CLOSED, cause, closed[cause.ordinal()]);
         }
+    }
+
+    private void record(long waitNs) {
+        waits.record(waitNs);
+        usualWaitNs += (Math.min(waitNs, LONGEST_USUAL_NS) - usualWaitNs) / SMOOTHED_SAMPLES;
     }
 
     private void startTiming(Session session, long request) {

@@ -48,8 +48,7 @@ public class SecondFollowerTest {
     @ValueSource(ints = {0, 1})
     void aLogonWaitsOnlyBrieflyForAFollowerThatIsCutOffFromItsGroup(int follower) {
         logsOnDespite(
-                follower,
-                cut -> floor.world.network().cut(List.of(follower(1 - follower), leader()), List.of(cut)));
+                follower, cut -> floor.world.network().cut(List.of(follower(1 - follower), leader()), List.of(cut)));
     }
 
     @ParameterizedTest
@@ -100,6 +99,26 @@ public class SecondFollowerTest {
 
         assertThat(senders.stream().distinct()).hasSize(1);
         assertThat(asked).hasSizeBetween(9, 18);
+    }
+
+    @Test
+    void aLoopPollsLessOftenOnlyWhileAnswersAreSlow() {
+        Seat alice = settled();
+        long quickNs = pollIntervalAfterTrading(alice);
+        assertThat(quickNs).isBetween(1L, 250 * World.MICROS);
+
+        floor.world.network().delay(floor.gatewayHost, leader(), 30 * World.MILLIS);
+        assertThat(pollIntervalAfterTrading(alice)).isBetween(350 * World.MICROS, 400 * World.MICROS);
+
+        floor.world.network().delay(floor.gatewayHost, leader(), 0);
+        assertThat(pollIntervalAfterTrading(alice)).isLessThan(quickNs * 3 / 2);
+    }
+
+    private long pollIntervalAfterTrading(Seat seat) {
+        for (int round = 0; round < 30; round++) {
+            trade(seat, 64);
+        }
+        return floor.sessions().pollIntervalNs();
     }
 
     private void logsOnDespite(int follower, Consumer<Host> fault) {
