@@ -1,7 +1,7 @@
 # The layout of rules 5
 
 Two pieces of work change the same tables: applying one log on several threads, and fees with further kinds of order. This is the one
-layout for both. **None of it is built yet.** Whoever first needs a field adds it at the place given here, and whoever departs from this page changes it.
+layout for both. The sections from "An order" on are built, with the departures in [fees](fees.md) and [markets](markets-and-order-types.md). Whoever first needs a field adds it at the place given here, and whoever departs from this page changes it.
 
 - Each machine has **8 partitions**: order management by account, and matching by instrument.
 - **Partitions change no decision and no byte of output.** There are no quotas. So rules, the reference matcher and the models are written as for one thread.

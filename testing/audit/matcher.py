@@ -13,6 +13,7 @@ class Order:
         self.account, self.number, self.instrument = request.account, request.number, request.instrument
         self.buy, self.price, self.open = request.buy, request.price, request.quantity
         self.filled = self.improvement = 0
+        self.post_only = request.tif == "post"
 
     def funds(self, lots):
         """The holding that these lots freeze, and how much of it."""
@@ -89,11 +90,11 @@ class Matcher:
         self._result("amended", order.instrument, order.account, order.number, "", "", order.price, lots)
         self._report(order, taken_off, "amended", cause=request.number)
         if not keeps_place:
-            self._enter(order, request.tif)
+            self._enter(order, "post" if order.post_only else request.tif)
 
     def _enter(self, order, tif):
         if 0 < self.request.deadline_ms < self.time_ms:
-            self._take_off(order, order.open)
+            self._take_off(order, order.open, "deadline")
             return
         makers, lots, meets_own = [], 0, False
         for maker in self._crossing(order):
@@ -108,8 +109,10 @@ class Matcher:
         if not killed:
             for maker in makers:
                 self._fill(order, maker)
-        if order.open and (killed or meets_own or tif == "ioc"):
-            self._take_off(order, order.open)
+        if killed:
+            self._take_off(order, order.open, "post_only" if tif == "post" else "unfilled")
+        elif order.open and (meets_own or tif == "ioc"):
+            self._take_off(order, order.open, "self_trade" if meets_own else "unfilled")
         elif order.open:
             self.levels[order.instrument, order.buy].setdefault(order.price, []).append(order)
             self.resting[order.account, order.instrument][order.number] = order
@@ -146,9 +149,10 @@ class Matcher:
             order.improvement += beat * lots
             self._shrink(order, lots, "fill", trade_id=stamp.trade_id, maker=order is maker, beat=beat)
 
-    def _take_off(self, order, lots):
+    def _take_off(self, order, lots, reason="requested"):
         kind = "cancelled" if lots == order.open else "reduced"
-        self._result(kind, order.instrument, order.account, order.number, "", "", "", lots)
+        self._result(kind, order.instrument, order.account, order.number, "", "", "", lots,
+                     reason=reason if kind == "cancelled" else "")
         self._shrink(order, lots, kind, cause=self.request.number)
 
     def _shrink(self, order, lots, kind, **details):
@@ -175,9 +179,10 @@ class Matcher:
         self.available[holding] += amount
         self.frozen[holding] -= amount
 
-    def _result(self, *fields, trade_id=""):
+    def _result(self, *fields, trade_id="", reason=""):
         rates = (MAKER_BPS * 100, TAKER_BPS * 100) if trade_id else ("", "")
-        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields, self.time_ms, trade_id, *rates)
+        return self._emit(f"results-{self.group}", self.request, self.sequence, *fields, self.time_ms, trade_id, *rates,
+                          reason)
 
     def _emit(self, stream, cause, *fields):
         rows = self.rows[stream]

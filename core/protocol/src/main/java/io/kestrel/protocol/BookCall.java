@@ -21,8 +21,21 @@ public sealed interface BookCall {
     record GetLevels(int instrument, boolean buy, long afterPrice) implements BookCall {}
 
     /** Whole levels, best first, as they stood when the group's book stream ended at {@code streamId}. With no levels and {@code more}, ask again: a very crowded price is still being added up. */
-    record Page(long streamId, List<Level> levels, boolean more) {
+    record Page(
+            long streamId,
+            List<Level> levels,
+            boolean more,
+            @Since(5) Standing standing) {
         public static final Codec<Page> CODEC = Codec.of(Page.class);
+
+        public Page(long streamId, List<Level> levels, boolean more) {
+            this(streamId, levels, more, Standing.PLAIN);
+        }
+    }
+
+    /** How a book trades now. The state is the stricter of its own and the venue's. The reference is the last trade's price, or an operator's, or zero. */
+    record Standing(TradingState state, Phase phase, int bandBps, long reference) {
+        public static final Standing PLAIN = new Standing(TradingState.OPEN, Phase.CONTINUOUS, 0, 0);
     }
 
     /** The lots at one price may pass 63 bits. {@code highLots} counts in units of 2^63. */

@@ -34,6 +34,7 @@ public sealed interface TraderMessage {
      * @param resume whether to send the reports after {@code lastReport}, rather than only new ones
      * @param streamId the latest stream ID that the trader was given along with them, or zero
      * @param clockMs a reading of the steady clock that the trader's deadlines go by; zero if they go by the log's time
+     * @param hearsMarkets whether to send each {@link Report.Kind#MARKET} that comes during the session
      */
     @Tag(3)
     record Logon(
@@ -45,7 +46,8 @@ public sealed interface TraderMessage {
             long streamId,
             boolean cancelOnDisconnect,
             int heartbeatMs,
-            @Since(5) long clockMs)
+            @Since(5) long clockMs,
+            @Since(5) boolean hearsMarkets)
             implements TraderMessage {
         public static final int MIN_HEARTBEAT_MS = 20;
         public static final int MAX_HEARTBEAT_MS = 300_000;
@@ -59,7 +61,7 @@ public sealed interface TraderMessage {
                 long streamId,
                 boolean cancelOnDisconnect,
                 int heartbeatMs) {
-            this(version, token, takeOver, resume, lastReport, streamId, cancelOnDisconnect, heartbeatMs, 0);
+            this(version, token, takeOver, resume, lastReport, streamId, cancelOnDisconnect, heartbeatMs, 0, false);
         }
 
         /** Names one connection: a client's random 40 bits, then its count of attempts, from 1. */

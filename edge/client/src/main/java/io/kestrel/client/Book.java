@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Uncrossing;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -34,6 +35,8 @@ public final class Book {
     /** The last change that there was no room for. An older page is of no use. */
     private long forgottenId;
 
+    private BookCall.Standing standing = BookCall.Standing.PLAIN;
+
     public Book(int instrument) {
         this.instrument = instrument;
         next = new BookCall.GetLevels(instrument, true, 0);
@@ -56,6 +59,34 @@ public final class Book {
         return bids.size() + asks.size();
     }
 
+    /** As of the latest page, or {@link BookFeed#askStanding}. */
+    public BookCall.Standing standing() {
+        return standing;
+    }
+
+    void setStanding(BookCall.Standing now) {
+        standing = now;
+    }
+
+    /** What would trade if an auction ended now. */
+    public Uncrossing indicative() {
+        Uncrossing uncrossing = new Uncrossing(standing.reference(), standing.bandBps());
+        var nextBids = bids.entrySet().iterator();
+        var nextAsks = asks.entrySet().iterator();
+        while (!uncrossing.isDone()) {
+            var side = uncrossing.wantsBid() ? nextBids : nextAsks;
+            if (side.hasNext()) {
+                var level = side.next();
+                uncrossing.add(
+                        level.getKey(),
+                        level.getValue().min(BigInteger.valueOf(Long.MAX_VALUE)).longValue());
+            } else {
+                uncrossing.add(0, 0);
+            }
+        }
+        return uncrossing;
+    }
+
     /** The query to send now. */
     public BookCall.GetLevels beginPage() {
         held = new ArrayDeque<>();
@@ -67,6 +98,7 @@ public final class Book {
         BookCall.GetLevels asked = requireNonNull(next);
         ArrayDeque<Held> changes = requireNonNull(held);
         held = null;
+        standing = page.standing();
         if (page.streamId() < forgottenId || (page.more() && page.levels().isEmpty())) {
             return;
         }

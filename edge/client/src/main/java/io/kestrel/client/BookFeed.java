@@ -65,6 +65,7 @@ public final class BookFeed {
         final Book book;
         final Listener listener;
         long watchedNs;
+        boolean asking;
 
         Followed(Book book, Listener listener) {
             this.book = book;
@@ -165,6 +166,20 @@ public final class BookFeed {
             incomplete.add(followed);
             load();
         });
+    }
+
+    /** Brings a followed book's {@link Book#standing} up to date, and then runs {@code then}. */
+    public void askStanding(int instrument, Runnable then) {
+        Followed followed = books.get(instrument);
+        if (followed != null && !followed.asking) {
+            followed.asking = true;
+            // No bid is below 1.
+            call(followed, new BookCall.GetLevels(instrument, true, 1), reply -> {
+                followed.asking = false;
+                followed.book.setStanding(reply.standing());
+                then.run();
+            });
+        }
     }
 
     /** Callbacks stop. The group goes on writing the book's changes until the watch runs out. */

@@ -135,6 +135,10 @@ public final class Trader implements AutoCloseable {
         return send(order(Action.NEW, instrument, false, price, quantity, tif));
     }
 
+    public CompletableFuture<Answer> place(NewOrder order) {
+        return send(order.request());
+    }
+
     public CompletableFuture<Answer> cancel(int instrument, long order) {
         return send(aimed(order(Action.CANCEL, instrument, false, 0, 0, TimeInForce.GTC), order));
     }
@@ -389,6 +393,16 @@ public final class Trader implements AutoCloseable {
         @Override
         public void onReport(Report report) {
             user.onReport(report);
+        }
+
+        @Override
+        public boolean hearsMarkets() {
+            return user.hearsMarkets();
+        }
+
+        @Override
+        public void onMarket(Report change) {
+            user.onMarket(change);
         }
 
         @Override

@@ -25,6 +25,14 @@ public interface TraderListener {
      */
     default void onAnswer(Report answer) {}
 
+    /** Asked at each logon: whether to call {@link #onMarket}. */
+    default boolean hearsMarkets() {
+        return false;
+    }
+
+    /** An instrument, or the venue for 0, has a new {@code state} or {@code phase}. None is repeated after a reconnect, so ask for the instruments then. */
+    default void onMarket(Report change) {}
+
     /** The reports after this number are no longer kept. Forget the account's orders: a snapshot follows. */
     default void onReportsLost(long afterReport) {}
 

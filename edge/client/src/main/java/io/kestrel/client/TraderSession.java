@@ -98,9 +98,9 @@ public final class TraderSession {
         this.streamId = cursor.streamId();
     }
 
-    /** The account that a key trades as. */
+    /** The account that a key trades as, or watches. */
     public static int accountOf(Identity identity) {
-        if (identity.scope() != Scope.TRADE || !identity.subject().matches("[1-9][0-9]{0,8}")) {
+        if (!identity.scope().isOfAccount() || !identity.subject().matches("[1-9][0-9]{0,8}")) {
             throw new IllegalArgumentException("trading needs an account's trade key, not " + identity);
         }
         return Integer.parseInt(identity.subject());
@@ -204,7 +204,8 @@ public final class TraderSession {
                 streamId,
                 options.cancelOnDisconnect(),
                 options.heartbeatMs(),
-                options.deadlineMs() == 0 ? 0 : loop.clockMsAt(toldClockNs)));
+                options.deadlineMs() == 0 ? 0 : loop.clockMsAt(toldClockNs),
+                listener.hearsMarkets()));
     }
 
     /** Tries each other gateway at once, and then backs off. */
@@ -298,7 +299,7 @@ public final class TraderSession {
             unanswered.startAt(options.firstRequest() > 0 ? options.firstRequest() : logon.lastRequest() + 1);
             lastReport = options.resumeAfter().isPresent() ? lastReport : logon.lastReport();
         }
-        if (unanswered.oldest() > logon.lastRequest() + 1) {
+        if (unanswered.oldest() > logon.lastRequest() + 1 && key.identity().scope() == Scope.TRADE) {
             end(
                     CloseCause.AHEAD,
                     "request " + unanswered.oldest() + " is next, but the account's last is " + logon.lastRequest());
@@ -327,6 +328,8 @@ public final class TraderSession {
                 }
                 lastReport++;
                 listener.onReport(report);
+            } else if (report.kind == Report.Kind.MARKET) {
+                listener.onMarket(report);
             }
             if (isAnswer(report.kind)) {
                 onAnswer(report);

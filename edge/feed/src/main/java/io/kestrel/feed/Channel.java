@@ -10,7 +10,8 @@ enum Channel {
     LEVELS(100, false),
     BEST(0, true),
     TRADES(0, false),
-    TICKER(1_000, true);
+    TICKER(1_000, true),
+    STATUS(0, true);
 
     static final List<Channel> ALL = List.of(values());
     static final List<String> LABELS = ALL.stream().map(Channel::label).toList();

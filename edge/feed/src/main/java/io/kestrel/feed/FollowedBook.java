@@ -107,6 +107,8 @@ final class FollowedBook implements BookFeed.Listener {
                     case BOOK, LEVELS -> new DepthView(channel, listed, book, platform::epochMillis, this::share);
                     case BEST -> new BestView(listed, book, this::share);
                     case TRADES -> new TradesView(listed, group.tape(), group::era, this::share);
+                    case STATUS ->
+                        new StatusView(listed, book, then -> group.askStanding(listed.id(), then), this::share);
                     case TICKER -> new TickerView(listed, book, platform::epochMillis, this::share);
                 };
             }

@@ -59,6 +59,10 @@ final class GroupBooks {
         return tape;
     }
 
+    void askStanding(int instrument, Runnable then) {
+        feed.askStanding(instrument, then);
+    }
+
     OptionalLong era() {
         return feed.era();
     }

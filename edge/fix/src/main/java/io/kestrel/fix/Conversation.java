@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Generations;
@@ -14,6 +15,7 @@ import io.kestrel.protocol.TraderMessage;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,15 @@ final class Conversation extends ApplicationAdapter {
     /** From a message's age, the function gives its deadline in the log's time, or zero for none. */
     void setDeadlines(LongUnaryOperator byAgeMs) {
         deadlineByAge = byAgeMs;
+    }
+
+    /** The newer kinds of order are taken once order management knows them. */
+    void takeTermsWhile(BooleanSupplier upgraded) {
+        entry.takeTermsWhile(upgraded);
+    }
+
+    void onMarket(MarketChange change) {
+        chores.add(() -> send(executions.replies().status(change)));
     }
 
     Engine engine() {
@@ -283,6 +294,9 @@ final class Conversation extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        if (notebook.isDropCopy()) {
+            throw new UnsupportedMessageType();
+        }
         entry.setDeadline(deadlineByAge.applyAsLong(engine().ageMs(message.getHeader())));
         entry.onMessage(message);
     }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
@@ -42,6 +44,12 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     /** Another, with the milliseconds that an order may take to reach its book, or 0 for any time. */
     static final int DEADLINE_MS = 8014;
+
+    /** With a watch key: the number of the last report that the drop copy has had. */
+    static final int LAST_REPORT = 8015;
+
+    /** {@code Y} asks for the changes of the venue's and the instruments' states. */
+    static final int MARKETS = 8016;
 
     private static final long TICK_NS = 200_000_000;
     /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
@@ -90,26 +98,52 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         if (!Engine.field(message, DEADLINE_MS).matches("[0-9]{0,9}")) {
             throw new MalformedException("field " + DEADLINE_MS + " must be from 0 to 999999999 ms");
         }
+        String lastReport = Engine.field(message, LAST_REPORT);
+        if (!lastReport.matches("[0-9]{0,18}")) {
+            throw new MalformedException("field " + LAST_REPORT + " must be a report's number");
+        }
         logOn(
                 Engine.field(message, Password.FIELD),
                 new TraderMessage.Logon(
                         TraderMessage.VERSION,
                         token,
                         true,
-                        false,
-                        0,
+                        !lastReport.isEmpty(),
+                        lastReport.isEmpty() ? 0 : Long.parseLong(lastReport),
                         0,
                         asks(CANCEL_ON_DISCONNECT),
-                        1_000 * Integer.parseInt(heartbeatS)));
+                        1_000 * Integer.parseInt(heartbeatS),
+                        0,
+                        asks(MARKETS)));
     }
 
     private boolean asks(int logonFlag) {
         return Engine.field(logon, logonFlag).equals("Y");
     }
 
-    /** Every earlier connection is now fenced, so the notebook and the account's requests stand still. */
+    /** A drop copy is a session that nothing keeps, and that starts where its logon says. */
     @Override
     public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
+        if (!isDropCopy()) {
+            load(loggedOn);
+        } else if (!asks(ResetSeqNumFlag.FIELD)) {
+            endLater(CloseCause.MALFORMED, "a drop copy needs ResetSeqNumFlag, and resumes by field " + LAST_REPORT);
+        } else if (Eras.hasLeapt(asked.lastReport(), loggedOn.lastReport())) {
+            endLater(
+                    CloseCause.AHEAD,
+                    "the venue has been recovered since that report; log on without field " + LAST_REPORT);
+        } else {
+            load(new TraderMessage.LoggedOn(loggedOn.lastRequest(), asked.lastReport(), asked.streamId()));
+        }
+    }
+
+    @Override
+    public boolean isDropCopy() {
+        return session().watches();
+    }
+
+    /** Every earlier connection is now fenced, so the notebook and the account's requests stand still. */
+    private void load(TraderMessage.LoggedOn loggedOn) {
         Notebook notebook = new Notebook(this, room, session().account(), token);
         long secret = server.loop().random().nextLong();
         // Reading a long history, or the data dictionary, would hold up the loop.
@@ -156,6 +190,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
         if (deadlineMs != 0) {
             loaded.setDeadlines(ageMs -> session().deadlineIn(deadlineMs - ageMs));
         }
+        loaded.takeTermsWhile(session()::takesTerms);
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
         session().sendReportsAfter(loaded.store.reports());
@@ -269,7 +304,15 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     @Override
     public void call(OmsCall call, Consumer<OmsReply> answer) {
-        session().call(call, answer);
+        if (!isDropCopy()) {
+            session().call(call, answer);
+            return;
+        }
+        server.loop().execute(() -> {
+            if (!isClosed()) {
+                answer.accept(Notebook.answerOfNoKeeper(call));
+            }
+        });
     }
 
     @Override
@@ -308,7 +351,17 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     @Override
     public void sendReport(long streamId, Reader bytes) {
-        conversation().onReport(report.read(bytes), streamId);
+        if (report.read(bytes).kind == Report.Kind.MARKET) {
+            MarketChange change = MarketChange.of(report);
+            session().listings().refresh(() -> {
+                if (open && !isClosed()) {
+                    conversation().onMarket(change);
+                    serveSoon();
+                }
+            });
+            return;
+        }
+        conversation().onReport(report, streamId);
         if (!open && report.number == replayThrough) {
             answerLogon();
         }

@@ -28,6 +28,7 @@ final class Notebook {
     private static final int ROOMY_BYTES = 256 << 10;
 
     private static final int KEY_BYTES = 8;
+    private static final long DROP_COPY_BYTES = 1L << 30;
 
     /** What a note holds. Its key is its number followed by the kind's code, of so many bits. */
     enum Kind {
@@ -53,6 +54,11 @@ final class Notebook {
 
         /** Ends the session. */
         void fail(String cause);
+
+        /** Whether the session only watches, so that nothing of it outlasts its connection. */
+        default boolean isDropCopy() {
+            return false;
+        }
     }
 
     private final Keeper keeper;
@@ -71,6 +77,17 @@ final class Notebook {
         this.room = room;
         this.account = account;
         this.token = token;
+    }
+
+    boolean isDropCopy() {
+        return keeper.isDropCopy();
+    }
+
+    /** What a keeper answers that keeps nothing. */
+    static OmsReply answerOfNoKeeper(OmsCall call) {
+        return call instanceof OmsCall.GetNotes
+                ? new OmsReply.Notes(List.of(), 0)
+                : new OmsReply.NotesStored(DROP_COPY_BYTES, DROP_COPY_BYTES);
     }
 
     /** Reads every note, then passes on the last request of the session that wrote them. */

@@ -3,6 +3,7 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -42,6 +43,7 @@ final class OrderEntry {
     private final Consumer<Message> answers;
     private long lastRequest;
     private long deadlineMs;
+    private BooleanSupplier takesTerms = () -> true;
 
     OrderEntry(
             Tickets tickets,
@@ -65,6 +67,10 @@ final class OrderEntry {
     /** For the next message's request, in the log's time. */
     void setDeadline(long timeMs) {
         deadlineMs = timeMs;
+    }
+
+    void takeTermsWhile(BooleanSupplier upgraded) {
+        takesTerms = upgraded;
     }
 
     void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
@@ -104,6 +110,10 @@ final class OrderEntry {
             requireNoDoubt(message, OrdRejReason.STALE_ORDER);
             Rejection.unless(!isFull(), OrdRejReason.ORDER_EXCEEDS_LIMIT, FULL);
             OrderTerms terms = OrderTerms.of(message, replies.listings());
+            Rejection.unless(
+                    !terms.hasTerms() || takesTerms.getAsBoolean(),
+                    OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC,
+                    "the venue takes no such order before it is upgraded");
             terms.writeTo(ticket.request);
             ticket.market = terms.market();
             submit(ticket);
@@ -197,6 +207,10 @@ final class OrderEntry {
                 OrderTerms.rests(terms.tif()), CxlRejReason.OTHER, "only a limit order that rests can replace another");
         Rejection.unless(
                 terms.instrument() == order.request.instrument, CxlRejReason.OTHER, "the instrument is retired");
+        Rejection.unless(
+                terms.keepsTermsOf(order.request),
+                CxlRejReason.OTHER,
+                "a replace changes only Price, OrderQty and ExecInst");
         if (terms.lots() > order.carriedLots) {
             terms.writeTo(ticket.request);
             ticket.request.quantity -= order.carriedLots;

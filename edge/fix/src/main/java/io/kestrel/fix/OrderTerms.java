@@ -4,6 +4,7 @@ import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
+import java.time.ZoneOffset;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.CashOrderQty;
@@ -28,8 +29,21 @@ import quickfix.field.Side;
 import quickfix.field.StopPx;
 import quickfix.field.Symbol;
 
-/** The terms of a NewOrderSingle or an OrderCancelReplaceRequest, in ticks and lots. */
-record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, long price, long lots) {
+/** The terms of a NewOrderSingle or an OrderCancelReplaceRequest, as a {@link Request} has them. {@code market} is the trader's word, which may have a worst price. */
+record OrderTerms(
+        int instrument,
+        boolean buy,
+        boolean market,
+        TimeInForce tif,
+        long price,
+        long lots,
+        int options,
+        long expiryMs,
+        long stopPrice) {
+    /** A user-defined field with the values of later versions' SelfMatchPreventionInstruction. */
+    static final int SELF_TRADE = 8017;
+
+    private static final String GOOD_TILL_DATE = "6";
     /** The one ExecInst. */
     static final String POST_ONLY = "6";
 
@@ -39,13 +53,10 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
         MinQty.FIELD,
         MaxFloor.FIELD,
         MaxShow.FIELD,
-        StopPx.FIELD,
         EffectiveTime.FIELD,
-        ExpireTime.FIELD,
         ExpireDate.FIELD,
         PegOffsetValue.FIELD,
         DiscretionInst.FIELD,
-        CashOrderQty.FIELD,
         OrderPercent.FIELD
     };
 
@@ -56,12 +67,19 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
         char side = order.getChar(Side.FIELD);
         supported(side == Side.BUY || side == Side.SELL, "Side must be 1 (buy) or 2 (sell)");
         char type = order.getChar(OrdType.FIELD);
-        supported(type == OrdType.LIMIT || type == OrdType.MARKET, "OrdType must be 2 (limit) or 1 (market)");
+        supported(
+                type >= OrdType.MARKET && type <= OrdType.STOP_LIMIT,
+                "OrdType must be 1 (market), 2 (limit), 3 (stop) or 4 (stop limit)");
         requireOwnUnits(order, listings.baseSymbol(listed));
-        supported(order.isSetField(Price.FIELD), "Price is needed; in a market order it is the worst you accept");
-        long price = listed.ticks(order.getString(Price.FIELD));
-        Rejection.unless(price > 0, OrdRejReason.OTHER, "Price must be a positive multiple of " + listed.price(1));
-        long lots = listed.lots(order.getOptionalString(OrderQty.FIELD).orElse(""));
+        boolean market = type == OrdType.MARKET || type == OrdType.STOP_STOP_LOSS;
+        boolean anyPrice = market && !order.isSetField(Price.FIELD);
+        boolean byCash = order.isSetField(CashOrderQty.FIELD);
+        supported(
+                !byCash || (anyPrice && side == Side.BUY), "CashOrderQty is for a market or stop buy without a Price");
+        long price = anyPrice ? cashOf(order, listed) : ticks(order, Price.FIELD, "Price", listed);
+        long lots = (byCash && !order.isSetField(OrderQty.FIELD))
+                ? price
+                : listed.lots(order.getOptionalString(OrderQty.FIELD).orElse(""));
         Rejection.unless(
                 lots > 0,
                 OrdRejReason.INCORRECT_QUANTITY,
@@ -71,8 +89,65 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
                 throw unsupported("tag " + field + " is not supported");
             }
         }
-        boolean market = type == OrdType.MARKET;
-        return new OrderTerms(listed.id(), side == Side.BUY, market, tifOf(order, market), price, lots);
+        boolean stops = type == OrdType.STOP_STOP_LOSS || type == OrdType.STOP_LIMIT;
+        supported(stops || !order.isSetField(StopPx.FIELD), "StopPx needs OrdType 3 or 4");
+        return new OrderTerms(
+                listed.id(),
+                side == Side.BUY,
+                market,
+                tifOf(order, market),
+                price,
+                lots,
+                (anyPrice ? Request.MARKET : 0) | selfTradeOf(order),
+                expiryOf(order),
+                stops ? ticks(order, StopPx.FIELD, "StopPx", listed) : 0);
+    }
+
+    /** Whether it needs the fifth rules. */
+    boolean hasTerms() {
+        return (options | expiryMs | stopPrice) != 0;
+    }
+
+    /** A replace changes only the price and the quantity. */
+    boolean keepsTermsOf(Request order) {
+        return expiryMs == order.expiryMs && stopPrice == order.stopPrice && (options == 0 || options == order.options);
+    }
+
+    private static long ticks(Message order, int field, String name, Listed listed) throws FieldNotFound, Rejection {
+        supported(order.isSetField(field), name + " is needed");
+        long ticks = listed.ticks(order.getString(field));
+        Rejection.unless(ticks > 0, OrdRejReason.OTHER, name + " must be a positive multiple of " + listed.price(1));
+        return ticks;
+    }
+
+    private static long cashOf(Message order, Listed listed) throws FieldNotFound, Rejection {
+        if (!order.isSetField(CashOrderQty.FIELD)) {
+            return 0;
+        }
+        long cash = listed.cash(order.getString(CashOrderQty.FIELD));
+        Rejection.unless(
+                cash > 0,
+                OrdRejReason.INCORRECT_QUANTITY,
+                "CashOrderQty must be a positive multiple of the tick times the lot");
+        return cash;
+    }
+
+    private static long expiryOf(Message order) throws FieldNotFound, Rejection {
+        boolean ends = order.getOptionalString(TIME_IN_FORCE).orElse("").equals(GOOD_TILL_DATE);
+        supported(ends == order.isSetField(ExpireTime.FIELD), "TimeInForce 6 and ExpireTime go together");
+        return ends
+                ? Math.max(
+                        1,
+                        order.getUtcTimeStamp(ExpireTime.FIELD)
+                                .toInstant(ZoneOffset.UTC)
+                                .toEpochMilli())
+                : 0;
+    }
+
+    private static int selfTradeOf(Message order) throws Rejection {
+        String rule = order.getOptionalString(SELF_TRADE).orElse("1");
+        supported(rule.matches("[123]"), "field " + SELF_TRADE + " must be 1, 2 or 3");
+        return Integer.parseInt(rule) - 1;
     }
 
     static boolean rests(TimeInForce tif) {
@@ -85,6 +160,11 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
         request.tif = tif;
         request.price = price;
         request.quantity = lots;
+        if (request.entersOrder()) {
+            request.options = options;
+            request.expiryMs = expiryMs;
+            request.stopPrice = stopPrice;
+        }
     }
 
     /** OrderQty counts the base asset, and Price is for one of it. An order that says otherwise means another trade. */
@@ -107,10 +187,10 @@ record OrderTerms(int instrument, boolean buy, boolean market, TimeInForce tif, 
                 supported(market, "there is no trading day; use TimeInForce 1, 3 or 4");
                 yield TimeInForce.IOC;
             }
-            case "", "1" -> TimeInForce.GTC;
+            case "", "1", GOOD_TILL_DATE -> TimeInForce.GTC;
             case "3" -> TimeInForce.IOC;
             case "4" -> TimeInForce.FOK;
-            default -> throw unsupported("TimeInForce must be 1, 3 or 4");
+            default -> throw unsupported("TimeInForce must be 1, 3, 4 or 6");
         };
         boolean rests = rests(tif);
         if (order.isSetField(ExecInst.FIELD)) {

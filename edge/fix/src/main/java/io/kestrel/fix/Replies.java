@@ -2,12 +2,17 @@ package io.kestrel.fix;
 
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TradingState;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Group;
@@ -22,6 +27,7 @@ import quickfix.field.CxlRejResponseTo;
 import quickfix.field.ExecID;
 import quickfix.field.ExecInst;
 import quickfix.field.ExecType;
+import quickfix.field.ExpireTime;
 import quickfix.field.Headline;
 import quickfix.field.LeavesQty;
 import quickfix.field.LinesOfText;
@@ -40,11 +46,16 @@ import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
+import quickfix.field.SecurityTradingStatus;
 import quickfix.field.Side;
+import quickfix.field.StopPx;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TimeInForce;
+import quickfix.field.TradSesStatus;
+import quickfix.field.TradingSessionID;
 import quickfix.field.TransactTime;
+import quickfix.field.UnsolicitedIndicator;
 
 /** Builds the application messages that a trader is sent. */
 record Replies(int account, int generation, Listings listings, SessionStore store) {
@@ -188,13 +199,48 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         report.setChar(OrdStatus.FIELD, order.status);
         report.setString(Symbol.FIELD, listed.symbol());
         report.setChar(Side.FIELD, order.request.buy ? Side.BUY : Side.SELL);
-        report.setChar(OrdType.FIELD, order.market ? OrdType.MARKET : OrdType.LIMIT);
-        report.setString(Price.FIELD, listed.price(order.request.price));
+        setPrices(report, order, listed);
         report.setString(OrderQty.FIELD, listed.quantity(order.orderLots));
         report.setString(LeavesQty.FIELD, listed.quantity(order.openLots));
         report.setString(CumQty.FIELD, listed.quantity(order.filledLots));
         report.setString(AvgPx.FIELD, listed.averagePrice(order.cost, order.filledLots, MAX_DIGITS));
         return report;
+    }
+
+    private static void setPrices(Message report, Ticket order, Listed listed) {
+        Request request = order.request;
+        boolean anyPrice = request.isMarket() || (order.clOrdId.isEmpty() && request.price == 0);
+        boolean market = order.market || anyPrice;
+        if (!anyPrice) {
+            report.setString(Price.FIELD, listed.price(request.price));
+        }
+        if (request.stopPrice == 0) {
+            report.setChar(OrdType.FIELD, market ? OrdType.MARKET : OrdType.LIMIT);
+        } else {
+            report.setChar(OrdType.FIELD, market ? OrdType.STOP_STOP_LOSS : OrdType.STOP_LIMIT);
+            report.setString(StopPx.FIELD, listed.price(request.stopPrice));
+        }
+    }
+
+    /** A SecurityStatus, or for the venue a TradingSessionStatus. */
+    Message status(MarketChange change) {
+        boolean open = change.state() == TradingState.OPEN;
+        Message status = message(change.instrument() == 0 ? MsgType.TRADING_SESSION_STATUS : MsgType.SECURITY_STATUS);
+        status.setBoolean(UnsolicitedIndicator.FIELD, true);
+        boolean byPhase = open && change.instrument() != 0;
+        status.setString(
+                Text.FIELD, (byPhase ? change.phase().name() : change.state().name()).toLowerCase(Locale.ROOT));
+        if (change.instrument() == 0) {
+            status.setString(TradingSessionID.FIELD, "1");
+            status.setInt(TradSesStatus.FIELD, open ? TradSesStatus.OPEN : TradSesStatus.HALTED);
+        } else {
+            int whileOpen = change.phase() == Phase.CONTINUOUS
+                    ? SecurityTradingStatus.READY_TO_TRADE
+                    : SecurityTradingStatus.PRE_OPEN;
+            status.setString(Symbol.FIELD, listings.of(change.instrument()).symbol());
+            status.setInt(SecurityTradingStatus.FIELD, open ? whileOpen : SecurityTradingStatus.TRADING_HALT);
+        }
+        return status;
     }
 
     private static void setTimeInForce(Message report, Ticket order) {
@@ -205,6 +251,13 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
                     case IOC -> TimeInForce.IMMEDIATE_OR_CANCEL;
                     case FOK -> TimeInForce.FILL_OR_KILL;
                 });
+        if (order.request.expiryMs != 0) {
+            report.setChar(TimeInForce.FIELD, TimeInForce.GOOD_TILL_DATE);
+            report.setUtcTimeStamp(
+                    ExpireTime.FIELD,
+                    LocalDateTime.ofInstant(Instant.ofEpochMilli(order.request.expiryMs), ZoneOffset.UTC),
+                    true);
+        }
         if (order.request.tif == io.kestrel.protocol.TimeInForce.POST) {
             report.setString(ExecInst.FIELD, OrderTerms.POST_ONLY);
         }

@@ -108,7 +108,8 @@ final class SessionStore implements MessageStore {
         this.notebook = notebook;
         this.room = room;
         this.resender = resender;
-        this.reports = Eras.hasLeapt(0, fresh.lastReport()) ? new ReportCursor(0, 0) : fresh;
+        this.reports =
+                (Eras.hasLeapt(0, fresh.lastReport()) && !notebook.isDropCopy()) ? new ReportCursor(0, 0) : fresh;
         this.lastReportAhead = reports.lastReport() + REPORTS_AHEAD;
         notebook.take(Notebook.Kind.CHECKPOINT, (number, bytes) -> restore(CODEC.decode(bytes)));
         confirmed = new Archive(

@@ -7,7 +7,6 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.ProcessorShare;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -60,7 +59,7 @@ public final class Gateway {
     private final class Door implements Link.Listener {
         @Override
         public void onOpen(Link link) {
-            if (link.identity().scope() == Scope.TRADE) {
+            if (link.identity().scope().isOfAccount()) {
                 traders.put(link, new BinaryConnection(platform, sessions, scratch, link));
             }
         }

@@ -2,11 +2,13 @@ package io.kestrel.websocket;
 
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.session.Listings;
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +41,7 @@ record JsonReplies(Listings listings, boolean folds) {
         if (report.kind.isNumbered()) {
             cursor(json, "report", report.number, streamId).putTime(report.timeMs);
         }
-        if (report.kind != Report.Kind.TRANSFERRED && report.kind != Report.Kind.MARKET) {
+        if (report.kind != Report.Kind.TRANSFERRED) {
             json.put("request", report.request);
         }
         return switch (report.kind) {
@@ -52,21 +54,19 @@ record JsonReplies(Listings listings, boolean folds) {
                 asset(json, listings.asset(report.asset))
                         .put("units", Long.toString(report.units))
                         .put("amount", listings.asset(report.asset).amount(report.units));
-            case MARKET ->
-                (report.instrument == 0
-                                ? json
-                                : json.put(
-                                                "symbol",
-                                                listings.of(report.instrument).symbol())
-                                        .put("phase", report.phase))
-                        .put("state", report.state)
-                        .putTime(report.timeMs);
             case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
             case RESENT -> place(json.put("outcome", report.outcome), report);
             case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);
-            case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED ->
+            case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED, MARKET ->
                 throw new IllegalStateException("a trader was sent " + report);
         };
+    }
+
+    JsonMessage market(MarketChange change) {
+        JsonMessage json = new JsonMessage("market").putTime(change.timeMs()).put("state", change.state());
+        return change.instrument() == 0
+                ? json
+                : json.put("symbol", listings.of(change.instrument()).symbol()).put("phase", change.phase());
     }
 
     JsonMessage snapshot(TraderMessage.Snapshot part) {
@@ -165,8 +165,20 @@ record JsonReplies(Listings listings, boolean folds) {
                     .put("base", one.base())
                     .put("quote", one.quote())
                     .put("base_symbol", assets.apply(one.base()).symbol())
-                    .put("quote_symbol", assets.apply(one.quote()).symbol());
+                    .put("quote_symbol", assets.apply(one.quote()).symbol())
+                    .put("phase", listing.rules().phase())
+                    .put("band_bps", listing.rules().bandBps());
+            sizes(json, listing.rules().sizes(), Listed.of(one), assets.apply(one.quote()));
         });
+    }
+
+    private static void sizes(JsonMessage json, Sizes sizes, Listed listed, Asset quote) {
+        if (!sizes.equals(Sizes.ANY)) {
+            json.put("min_quantity", listed.quantity(sizes.minLots()))
+                    .put("max_quantity", listed.quantity(sizes.maxLots()))
+                    .put("min_value", quote.amount(sizes.minValue()))
+                    .put("max_value", quote.amount(sizes.maxValue()));
+        }
     }
 
     private static JsonMessage balances(JsonMessage json, List<OmsReply.Balance> balances, List<Asset> defined) {

@@ -21,6 +21,7 @@ final class JsonRequests {
 
     private static final List<TimeInForce> TIF_VALUES = List.of(TimeInForce.values());
     private static final List<String> SIDES = List.of("buy", "sell");
+    private static final List<String> SELF_TRADES = List.of("cancel_newest", "cancel_oldest", "cancel_both");
     private static final long MAX_CLIENT = (1L << (Long.SIZE - Submission.ATTEMPT_BITS)) - 1;
     private static final long MAX_ATTEMPT = (1L << Submission.ATTEMPT_BITS) - 1;
     private static final int DEFAULT_HEARTBEAT_MS = 5_000;
@@ -42,7 +43,8 @@ final class JsonRequests {
                 fields.number("stream_id", 0, Long.MAX_VALUE, 0),
                 fields.flag("cancel_on_disconnect", false),
                 (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS),
-                time(fields, "clock_ms"));
+                time(fields, "clock_ms"),
+                fields.flag("markets", false));
     }
 
     /** A time on the trader's clock, or zero if the message has none. */
@@ -66,18 +68,36 @@ final class JsonRequests {
         request.instrument = action == Action.CANCEL_ALL && !everywhere && listed.id() == 0 ? UNLISTED : listed.id();
         if (request.entersOrder()) {
             request.buy = fields.choice("side", SIDES) == 0;
+            readTerms(fields, listed, request);
         }
-        if (request.hasPrice()) {
+        if (request.isMarket()) {
+            request.tif = TimeInForce.IOC;
+            request.price = fields.has("cash") ? orInvalid(listed.cash(fields.text("cash"))) : 0;
+        } else if (request.hasPrice()) {
             request.tif = fields.has("tif") ? TIF_VALUES.get(fields.choice("tif", TIFS)) : TimeInForce.GTC;
             request.price = listed.ticks(fields.text("price"));
         }
-        if (request.hasPrice() || action == Action.REDUCE) {
+        if (request.isMarket() && request.price != 0 && !fields.has("quantity")) {
+            request.quantity = request.price;
+        } else if (request.hasPrice() || action == Action.REDUCE) {
             request.quantity = listed.lots(fields.text("quantity"));
         }
         if (request.hasTarget()) {
             request.target = fields.number("target", 1, Long.MAX_VALUE);
         }
         return request;
+    }
+
+    private static void readTerms(Fields fields, Listed listed, Request into) {
+        into.options = (fields.flag("market", false) ? Request.MARKET : 0)
+                | (fields.has("self_trade") ? fields.choice("self_trade", SELF_TRADES) : 0);
+        into.expiryMs = time(fields, "expires_ms");
+        into.stopPrice = fields.has("stop_price") ? orInvalid(listed.ticks(fields.text("stop_price"))) : 0;
+    }
+
+    /** For a term whose zero would mean that there is none. */
+    private static long orInvalid(long count) {
+        return count == 0 ? -1 : count;
     }
 
     static @Nullable Action actionOf(String type) {

@@ -3,6 +3,7 @@ package io.kestrel.websocket;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
@@ -163,7 +164,16 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
 
     @Override
     public void sendReport(long streamId, Reader bytes) {
-        send(requireNonNull(replies).report(report.read(bytes), streamId));
+        if (report.read(bytes).kind != Report.Kind.MARKET) {
+            send(requireNonNull(replies).report(report, streamId));
+            return;
+        }
+        MarketChange change = MarketChange.of(report);
+        session().listings().refresh(() -> {
+            if (replies != null && !isClosed()) {
+                send(replies.market(change));
+            }
+        });
     }
 
     @Override

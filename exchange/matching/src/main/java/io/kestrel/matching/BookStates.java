@@ -53,6 +53,10 @@ final class BookStates {
         return stateOf(0) != TradingState.OPEN || stateOf(instrument) != TradingState.OPEN;
     }
 
+    TradingState applying(int instrument) {
+        return stateOf(0).stricter(stateOf(instrument));
+    }
+
     boolean hasEverChanged() {
         return rows.size() > 0;
     }

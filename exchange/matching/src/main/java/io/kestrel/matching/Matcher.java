@@ -1,7 +1,9 @@
 package io.kestrel.matching;
 
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Result;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import java.util.function.Consumer;
@@ -225,5 +227,10 @@ final class Matcher {
             }
         }
         return true;
+    }
+
+    BookCall.Standing standing(int instrument, TradingState state) {
+        int book = queues.books.find(instrument);
+        return new BookCall.Standing(state, markets.phase(book), markets.bandBps(book), markets.reference(book));
     }
 }

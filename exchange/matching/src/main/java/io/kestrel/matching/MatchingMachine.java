@@ -316,7 +316,9 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
-        return BookCall.Page.CODEC.encode(ticker.levels((BookCall.GetLevels) BookCall.CODEC.decode(body)));
+        BookCall.GetLevels levels = (BookCall.GetLevels) BookCall.CODEC.decode(body);
+        return BookCall.Page.CODEC.encode(
+                ticker.levels(levels, matcher.standing(levels.instrument(), states.applying(levels.instrument()))));
     }
 
     @Override

@@ -81,7 +81,7 @@ final class Ticker {
         }
         watchedUntilMs.grow(book + 1);
         watchedUntilMs.set(book, timeMs + (ruleBook.isFirst() ? BookCall.Watch.LEASE_MS : HALF_LEASE_MS));
-        return page(List.of(), false);
+        return page(List.of(), false, BookCall.Standing.PLAIN);
     }
 
     /** Whether any book has ever been watched. */
@@ -148,14 +148,14 @@ final class Ticker {
         write(BookChange.Kind.TRADED, !fill.takerBuys, fill.price, fill.quantity);
     }
 
-    BookCall.Page levels(BookCall.GetLevels query) {
+    BookCall.Page levels(BookCall.GetLevels query, BookCall.Standing standing) {
         List<BookCall.Level> found = new ArrayList<>();
         boolean more = levels.read(query, found);
-        return page(found, more);
+        return page(found, more, standing);
     }
 
-    private BookCall.Page page(List<BookCall.Level> levels, boolean more) {
-        return new BookCall.Page(hasWatched() ? outbox().lastId() : 0, levels, more);
+    private BookCall.Page page(List<BookCall.Level> levels, boolean more, BookCall.Standing standing) {
+        return new BookCall.Page(hasWatched() ? outbox().lastId() : 0, levels, more, standing);
     }
 
     private void write(BookChange.Kind kind, boolean buy, long price, long lots) {

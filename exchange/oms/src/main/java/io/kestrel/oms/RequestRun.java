@@ -86,7 +86,7 @@ final class RequestRun extends Run {
 
     /** Whether the rules in force have no such request, or let no trader send it. */
     static boolean isUnknown(Submission request, Venue venue) {
-        int forbidden = venue.hasRules5() ? Request.HAS_RATES | Request.HAS_TERMS : ~0;
+        int forbidden = venue.hasRules5() ? Request.HAS_RATES : ~0;
         return (request.request.prefixBits() & forbidden) != 0
                 || (request.request.action == Action.AMEND && !venue.hasRules2());
     }

@@ -5,6 +5,7 @@ import io.kestrel.gateway.session.Listed;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Uncrossing;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +18,9 @@ final class BookCommand extends ClusterCommand {
 
     @Option(names = "--depth", paramLabel = "N", description = "The most levels of each side. Default: all.")
     private int depth = Integer.MAX_VALUE;
+
+    @Option(names = "--indicative", description = "Print what would trade if its auction ended now, instead.")
+    private boolean indicative;
 
     @Override
     void run(Cluster cluster) throws IOException {
@@ -32,6 +36,14 @@ final class BookCommand extends ClusterCommand {
         Book book = cluster.connections()
                 .book(cluster.config().members("matching-" + instrument.matchingGroup()), instrument);
         try (Output out = new Output()) {
+            if (indicative) {
+                Uncrossing uncrossing = book.indicative();
+                out.row("price", "quantity");
+                if (uncrossing.lots() != 0) {
+                    out.row(listed.price(uncrossing.price()), listed.quantity(uncrossing.lots()));
+                }
+                return;
+            }
             out.row("side", "price", "quantity");
             for (boolean buy : new boolean[] {true, false}) {
                 book.levels(buy).entrySet().stream()

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.simulator.exchange.Auctioneer;
 import io.kestrel.simulator.exchange.Exchange;
 import io.kestrel.simulator.exchange.Greedy;
 import io.kestrel.simulator.exchange.Halts;
@@ -71,6 +72,8 @@ public final class Simulation {
                 seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
         Optional<Tariffs> tariffs =
                 seed > LAST_PLAIN_SEED && seed % 4 == 1 ? Optional.of(new Tariffs(exchange)) : Optional.empty();
+        Optional<Auctioneer> auctioneer =
+                (seed > LAST_PLAIN_SEED && seed % 8 == 5) ? Optional.of(new Auctioneer(exchange)) : Optional.empty();
         Optional<Greedy> greedy = Greedy.joinFor(seed, exchange);
         // Streams with small budgets refuse orders by themselves.
         if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
@@ -88,12 +91,14 @@ public final class Simulation {
             }
             halts.filter(operator -> world.chance(0.1)).ifPresent(Halts::changeOne);
             tariffs.filter(operator -> world.chance(0.05)).ifPresent(Tariffs::changeOne);
+            auctioneer.filter(operator -> world.chance(0.1)).ifPresent(Auctioneer::changeOne);
             if (world.chance(0.03)) {
                 exchange.topUp();
             }
             world.runFor(world.random().nextLong(2 * meanGapNs));
         }
         nemesis.heal();
+        auctioneer.ifPresent(Auctioneer::openAll);
         if (halts.isPresent()) {
             greedy.ifPresent(Greedy::leave);
             greedy = Optional.empty();

@@ -162,9 +162,13 @@ final class Delivery {
             watchLongQueue();
         }
         if (queueIsLong && queued > sessions.queueLimitBytes()) {
-            live = false;
-            cursorId = report.id() - 1;
+            fallBehind(report);
             whenDrained(this::catchUp);
+            return false;
+        }
+        if (port.namesSymbols() && !group.listings.canShow(report.decode())) {
+            fallBehind(report);
+            group.listings.lookUp(report.decode(), () -> whenDrained(this::catchUp));
             return false;
         }
         sentReport++;
@@ -174,6 +178,11 @@ final class Delivery {
             port.sendReport(report.id(), report.bytes());
         }
         return true;
+    }
+
+    private void fallBehind(ReportReader next) {
+        live = false;
+        cursorId = next.id() - 1;
     }
 
     private void watchLongQueue() {

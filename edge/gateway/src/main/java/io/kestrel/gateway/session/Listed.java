@@ -40,6 +40,11 @@ public record Listed(
         return count(quantity, lot);
     }
 
+    /** Likewise, an amount of the quote in ticks times lots. */
+    public long cash(String amount) {
+        return count(amount, tick.multiply(lot));
+    }
+
     public String price(long ticks) {
         return tick.multiply(BigDecimal.valueOf(ticks)).toPlainString();
     }

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Report;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -68,6 +69,35 @@ public final class Listings {
     public boolean mayBeStale(String symbol) {
         Listed listed = of(symbol);
         return listed.id() == 0 || listed.retired();
+    }
+
+    /** A watcher may hear of an instrument that is newer than its logon, and anybody of an asset that no listing uses. */
+    boolean canShow(Report report) {
+        return switch (report.kind) {
+            case FILL, CANCELLED, REDUCED, AMENDED -> byId.containsKey(report.instrument);
+            case TRANSFERRED -> assetsById.containsKey(report.asset);
+            default -> true;
+        };
+    }
+
+    /** Runs {@code then} once it {@link #canShow} the report. */
+    void lookUp(Report report, Runnable then) {
+        if (report.kind != Report.Kind.TRANSFERRED) {
+            refresh(then);
+            return;
+        }
+        int id = report.asset;
+        group.call(new OmsCall.GetAssets(id), reply -> {
+            if (reply instanceof OmsReply.Assets page) {
+                learn(page.assets());
+                assetsById.putIfAbsent(id, asset(id));
+            }
+            then.run();
+        });
+    }
+
+    void refreshSoon() {
+        refresh(() -> {});
     }
 
     /** Runs {@code then} once the copy has all that was listed before this call. Callers share the questions. */

@@ -6,7 +6,9 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class ReportFeed implements Reading.Sink {
     private static final long RETRY_NS = 1_000_000_000;
     private static final int MAX_SESSIONS_PER_ACCOUNT = 16;
 
+    /** The account of the reports about markets. */
+    private static final int EVERYBODY = 0;
+
     private enum State {
         IDLE,
         FINDING_TAIL,
@@ -28,8 +33,10 @@ final class ReportFeed implements Reading.Sink {
     private final OmsGroup group;
     private final Reading reading;
     private final FeedHistory history = new FeedHistory();
-    /** The newest of each account's sessions, which leads to the older. Only one of them is ever logged on. */
+    /** The newest of each account's sessions, which leads to the older. Apart from watchers, only one of them is ever logged on. */
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
+
+    private final Set<Session> hearers = new LinkedHashSet<>();
 
     private State state = State.IDLE;
     private long lastId;
@@ -54,8 +61,12 @@ final class ReportFeed implements Reading.Sink {
     /** Has the session log in once its answer is sure to be seen here. Returns false if its account has too many. */
     boolean add(Session session) {
         Session newest = sessions.get(session.account());
-        if (chainOf(newest).size() >= MAX_SESSIONS_PER_ACCOUNT) {
+        if (!session.watches()
+                && chainOf(newest).stream().filter(other -> !other.watches()).count() >= MAX_SESSIONS_PER_ACCOUNT) {
             return false;
+        }
+        if (session.hearsMarkets() && hearers.add(session) && hearers.size() == 1) {
+            reading.add(EVERYBODY);
         }
         session.older = newest;
         sessions.put(session.account(), session);
@@ -81,6 +92,9 @@ final class ReportFeed implements Reading.Sink {
     }
 
     void remove(Session session) {
+        if (hearers.remove(session) && hearers.isEmpty()) {
+            reading.remove(EVERYBODY);
+        }
         for (Session newer : chainOf(sessions.get(session.account()))) {
             if (session.equals(newer.older)) {
                 newer.older = session.older;
@@ -121,6 +135,9 @@ final class ReportFeed implements Reading.Sink {
     public void onReports(ReportReader reports) {
         while (reports.next()) {
             lastId = reports.id() - 1;
+            if (reports.account() == EVERYBODY) {
+                List.copyOf(hearers).forEach(session -> session.onMarket(reports));
+            }
             for (Session session = sessions.get(reports.account()); session != null; session = session.older) {
                 session.onReport(reports);
             }

@@ -6,6 +6,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.client.Timers;
 import io.kestrel.client.TraderSession;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -62,6 +63,7 @@ public final class Session {
     private final long openedNs;
     private final TraderPort port;
     private final Set<Long> calls = new TreeSet<>();
+    private final @Nullable Watch watch;
     private int account;
     private @Nullable OmsGroup group;
     private Queries.@Nullable Asker asker;
@@ -93,6 +95,7 @@ public final class Session {
         this.logon = logon;
         this.port = port;
         this.openedNs = openedNs;
+        this.watch = identity.scope() == Scope.WATCH ? new Watch(this) : null;
         this.clock = logon.clockMs() == 0 ? null : new TraderClock(logon.clockMs(), sessions.platform.nanoTime());
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
                 | (logon.takeOver() ? Submission.TAKE_OVER : 0);
@@ -125,8 +128,28 @@ public final class Session {
         return stage == Stage.FINISHED;
     }
 
+    /** Whether its key only watches the account. */
+    public boolean watches() {
+        return watch != null;
+    }
+
+    /** Whether order management can read an order's options, expiry and stop price. */
+    public boolean takesTerms() {
+        return takesDeadlines();
+    }
+
+    boolean hearsMarkets() {
+        return logon.hearsMarkets();
+    }
+
+    /** Zero for a watcher, which can stand in no trader's way. */
     long token() {
-        return logon.token();
+        return watches() ? 0 : logon.token();
+    }
+
+    /** Watchers have a share between them, so that they cannot use up the trader's. */
+    private AccountShare share() {
+        return sessions.shareOf(watches() ? -account : account);
     }
 
     /** The trader has been sent all of its reports through this ID. Heartbeats carry it. */
@@ -192,6 +215,10 @@ public final class Session {
         sessions.traffic.onRequest(this, request.number);
         if (lane == null) {
             close(CloseCause.MALFORMED, "a request came before the logon was answered");
+        } else if (watch != null) {
+            close(CloseCause.NOT_ALLOWED, "a watch key cannot trade");
+        } else if ((request.options | request.expiryMs | request.stopPrice) != 0 && !takesTerms()) {
+            close(CloseCause.UNAVAILABLE, "order management takes no such order before it is upgraded");
         } else if (request.account != account) {
             close(CloseCause.NOT_ALLOWED, "the key trades as account " + account + ", not " + request.account);
         } else if (request.number > lastRequest + 1) {
@@ -406,7 +433,7 @@ public final class Session {
         if (closed) {
             return;
         }
-        long waitNs = sessions.shareOf(account).admitLogon();
+        long waitNs = share().admitLogon();
         if (waitNs == 0) {
             sessions.placement.place(this);
         } else {
@@ -424,7 +451,9 @@ public final class Session {
     }
 
     void logIn() {
-        if (!closed) {
+        if (watch != null) {
+            watch.ask();
+        } else if (!closed) {
             loginSent = true;
             requireNonNull(group)
                     .logIn(
@@ -460,6 +489,12 @@ public final class Session {
             return;
         }
         Report report = reader.decode();
+        if (watch != null) {
+            if (watch.take(report, reader.id())) {
+                requireNonNull(delivery).onLive(report.number, reader);
+            }
+            return;
+        }
         switch (report.kind) {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {
@@ -476,6 +511,10 @@ public final class Session {
                 if (delivery != null) {
                     sessions.traffic.onReport(this, report);
                     answeredRequest = Math.max(answeredRequest, report.request);
+                    if (report.outcome == Outcome.HALTED && port.namesSymbols()) {
+                        // The instrument may have been delisted, and its symbol given to another.
+                        listings().refreshSoon();
+                    }
                     // To slow a trader for being late would only make its next requests later, cancels included.
                     if (report.kind == Report.Kind.REFUSED
                             && report.outcome != Outcome.EXPIRED
@@ -491,6 +530,12 @@ public final class Session {
         }
     }
 
+    void onMarket(ReportReader reader) {
+        if (delivery != null && !closed && !closeIfSwamped()) {
+            port.sendReport(streamId(), reader.bytes());
+        }
+    }
+
     private void onLoggedIn(Report report, long streamId) {
         if (report.token != logon.token()) {
             // A session that is still waiting has its own login later in the log.
@@ -498,30 +543,35 @@ public final class Session {
                 end(Outcome.FENCED);
             }
         } else if (delivery == null && loginSent) {
-            ReportCursor held = port.resolve(
-                    new ReportCursor(logon.lastReport(), logon.streamId()),
-                    new ReportCursor(report.lastReport, streamId));
-            if (logon.resume() && held.lastReport() > report.lastReport) {
-                close(CloseCause.AHEAD, "the last report is " + report.lastReport + ", not " + held.lastReport());
-                return;
-            }
-            OmsGroup home = requireNonNull(group);
-            number = report.session;
-            lastRequest = report.lastRequest;
-            lastRequestAtLogon = lastRequest;
-            AccountShare share = sessions.shareOf(account);
-            share.onLoggedOn(lastRequest);
-            lane = home.submitter.lane(number, port, share, () -> answeredRequest);
-            delivery = new Delivery(sessions, home, this, port, new Point(lastRequest, report.lastReport, streamId));
-            boolean missedSome = logon.resume() && held.lastReport() < report.lastReport;
-            long fromId = missedSome ? Math.min(held.streamId(), streamId) : streamId;
-            ReportCursor asked = new ReportCursor(missedSome ? held.lastReport() : report.lastReport, fromId);
-            answerLogon(new TraderMessage.LoggedOn(report.lastRequest, report.lastReport, fromId), asked);
+            begin(report.session, new Point(report.lastRequest, report.lastReport, streamId));
         }
     }
 
+    /** Starts the flow of requests and reports, at the account's latest. */
+    void begin(long sessionNumber, Point latest) {
+        ReportCursor held = port.resolve(
+                new ReportCursor(logon.lastReport(), logon.streamId()),
+                new ReportCursor(latest.lastReport(), latest.streamId()));
+        if (logon.resume() && held.lastReport() > latest.lastReport()) {
+            close(CloseCause.AHEAD, "the last report is " + latest.lastReport() + ", not " + held.lastReport());
+            return;
+        }
+        OmsGroup home = requireNonNull(group);
+        number = sessionNumber;
+        lastRequest = latest.lastRequest();
+        lastRequestAtLogon = lastRequest;
+        AccountShare share = share();
+        share.onLoggedOn(lastRequest);
+        lane = home.submitter.lane(number, port, share, () -> answeredRequest);
+        delivery = new Delivery(sessions, home, this, port, latest);
+        boolean missedSome = logon.resume() && held.lastReport() < latest.lastReport();
+        long fromId = missedSome ? Math.min(held.streamId(), latest.streamId()) : latest.streamId();
+        ReportCursor asked = new ReportCursor(missedSome ? held.lastReport() : latest.lastReport(), fromId);
+        answerLogon(new TraderMessage.LoggedOn(lastRequest, latest.lastReport(), fromId), asked);
+    }
+
     private void answerLogon(TraderMessage.LoggedOn answer, ReportCursor asked) {
-        if (!logon.takeOver()) {
+        if (!logon.takeOver() || watches()) {
             port.onLoggedOn(answer, asked);
             return;
         }
@@ -532,7 +582,7 @@ public final class Session {
         });
     }
 
-    private void end(Outcome outcome) {
+    void end(Outcome outcome) {
         switch (outcome) {
             case FENCED ->
                 close(

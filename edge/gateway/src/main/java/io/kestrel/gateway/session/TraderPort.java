@@ -31,6 +31,11 @@ public interface TraderPort {
         sendReport(streamId, report);
     }
 
+    /** Whether it needs {@link Session#listings} to hold what a report names. */
+    default boolean namesSymbols() {
+        return false;
+    }
+
     /** Sends a notice of lost reports or a part of a snapshot. */
     void send(TraderMessage message);
 

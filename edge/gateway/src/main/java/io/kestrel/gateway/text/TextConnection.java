@@ -258,6 +258,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     }
 
     @Override
+    public final boolean namesSymbols() {
+        return true;
+    }
+
+    @Override
     public long queuedBytes() {
         return unreadBytes();
     }

@@ -139,6 +139,7 @@ public final class Audit {
                 Request request = accept(next.message.request, next.message.marked, group, sequence);
                 requests.add(request);
                 request.deadlineMs = next.message.request.deadlineMs;
+                matcher.completeAmend(request);
                 matcher.setTime(next.timeMs);
                 caused = matcher.apply(sequence, request, next.message.marked);
             }

@@ -51,13 +51,14 @@ public final class Funds {
         deposit(to, asset, units);
     }
 
-    /** The price is the order's latest, after any amends. */
+    /** The price is the order's latest, after any amends, or a market buy's cash. */
     void freezeFor(Request order, long price, long openLots) {
         if (openLots > 0) {
             Market market = Market.of(order.instrument);
             frozen.merge(
                     new Holding(order.account, order.buy ? market.quote() : market.base()),
-                    openLots * (order.buy ? price * market.quoteUnits() : market.baseUnits()),
+                    ((order.buy && order.isMarket()) ? 1 : openLots)
+                            * (order.buy ? price * market.quoteUnits() : market.baseUnits()),
                     Math::addExact);
         }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.simulator.check.AccountRecord;
 import io.kestrel.simulator.world.World;
@@ -61,6 +62,17 @@ final class OrderFlow {
             request.quantity = world.chance(0.03) ? 100 : 1 + random.nextInt(10);
         }
         return request;
+    }
+
+    /** But no expiry, since the audit cannot see when a leader has logged the time. */
+    static void addTerms(World world, Request order) {
+        order.options = world.pick(List.of(SelfTrade.values())).option();
+        order.stopPrice = world.chance(0.2) ? price(world.random(), !order.buy) : 0;
+        if (world.chance(0.2)) {
+            order.options |= Request.MARKET;
+            order.tif = TimeInForce.IOC;
+            order.price = order.buy ? world.random().nextLong(1, 10 * MID_PRICE) : 0;
+        }
     }
 
     private static long price(RandomGenerator random, boolean buy) {

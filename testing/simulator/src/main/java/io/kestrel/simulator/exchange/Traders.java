@@ -16,6 +16,7 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.check.AccountRecord;
 import io.kestrel.simulator.check.Violation;
@@ -42,6 +43,7 @@ public final class Traders {
     private Consumer<Report> watcher = report -> {};
     private IntUnaryOperator deadlinesMs = account -> 0;
     private long pressureRefusals;
+    private boolean allTerms;
 
     Traders(World world, ClusterConfig config) {
         this.world = world;
@@ -61,8 +63,16 @@ public final class Traders {
     public void send(int requests) {
         for (int i = 0; i < requests; i++) {
             AccountRecord record = world.pick(traders).record;
-            record.add(OrderFlow.next(world, record));
+            Request request = OrderFlow.next(world, record);
+            if (allTerms && request.entersOrder()) {
+                OrderFlow.addTerms(world, request);
+            }
+            record.add(request);
         }
+    }
+
+    void useAllTerms(boolean all) {
+        allTerms = all;
     }
 
     /** For these accounts' sessions. Call it before they start. */

@@ -1,0 +1,58 @@
+package io.kestrel.gateway.session;
+
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
+
+/**
+ * How a session of a watch key finds its place among an account's reports. It puts nothing into the log, so it can oust nobody. It
+ * asks for the account's last report, while the feed may be either ahead of the answer or behind it.
+ */
+final class Watch {
+    private final Session session;
+    private Point seen = Point.START;
+    private boolean started;
+
+    Watch(Session session) {
+        this.session = session;
+    }
+
+    /** Checks the key, and the first time starts the session. */
+    void ask() {
+        session.call(new OmsCall.GetWatch(session.account(), session.keySerial()), reply -> {
+            if (!(reply instanceof OmsReply.Watch answer)) {
+                session.close(CloseCause.UNAVAILABLE, "order management takes no watch keys before it is upgraded");
+            } else if (answer.outcome() != Outcome.ACCEPTED) {
+                session.end(answer.outcome());
+            } else if (!started) {
+                started = true;
+                see(answer.lastRequest(), answer.lastReport(), answer.streamId());
+                session.begin(0, seen);
+            }
+        });
+    }
+
+    /** Returns whether the report is one to deliver. */
+    boolean take(Report report, long streamId) {
+        if (!report.kind.isNumbered()) {
+            // No trader has this token. It says that one of the account's watch keys has been revoked.
+            if (report.kind == Report.Kind.SESSION_ENDED && report.token == 0) {
+                ask();
+            }
+            return false;
+        }
+        if (!started) {
+            see(report.request, report.number, streamId);
+        }
+        return report.number > seen.lastReport();
+    }
+
+    private void see(long request, long report, long streamId) {
+        seen = new Point(
+                Math.max(seen.lastRequest(), request),
+                Math.max(seen.lastReport(), report),
+                Math.max(seen.streamId(), streamId));
+    }
+}
