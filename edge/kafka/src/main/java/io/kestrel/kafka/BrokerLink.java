@@ -187,9 +187,13 @@ final class BrokerLink implements AutoCloseable {
 
     /** A batch in a transaction follows the first version of that protocol. */
     static ProduceRequest.Builder append(Topics.Topic topic, @Nullable String transactionalId, MemoryRecords batch) {
+        return append(topic, transactionalId, batch, -1);
+    }
+
+    static ProduceRequest.Builder append(Topics.Topic topic, @Nullable String transactionalId, MemoryRecords batch, int acks) {
         var request = new ProduceRequestData()
                 .setTransactionalId(transactionalId)
-                .setAcks((short) -1)
+                .setAcks((short) acks)
                 .setTimeoutMs(TIMEOUT_MS);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
