@@ -102,7 +102,7 @@ final class Appender {
      * a small batch behind another would only make the next wait for two rounds. A full one is worth sending ahead.
      */
     void poll() {
-        if (entries.hasNext() && (inFlight.isEmpty() || System.getenv("TRIAL_AHEAD") != null || entries.bytesLeft() >= batchBytes) && link.canSend()) {
+        if (entries.hasNext() && (inFlight.isEmpty() || entries.bytesLeft() >= batchBytes) && link.canSend()) {
             if (inFlight.isEmpty() && System.nanoTime() - heardNs > QUIET_NS) {
                 requireSameEnd();
                 return;
@@ -112,9 +112,6 @@ final class Appender {
         AbstractResponse answer = link.poll(isIdle() ? 0 : WAIT_MS);
         if (answer != null) {
             onLanded(inFlight.removeFirst(), BrokerLink.offsetOf(answer));
-            if (System.getenv("TRIAL_GAP") != null && topic.name().contains("results")) {
-                java.util.concurrent.locks.LockSupport.parkNanos(1_200_000);
-            }
         }
     }
 
@@ -166,7 +163,7 @@ final class Appender {
         } while (!full && entries.hasNext());
         sequence = DefaultRecordBatch.incrementSequence(sequence, count);
         inFlight.addLast(new Batch(entries.position(), count, messageBytes, full, System.nanoTime()));
-        link.send(BrokerLink.append(topic, null, records.build(), System.getenv("TRIAL_ACKS") == null ? -1 : 1));
+        link.send(BrokerLink.append(topic, records.build()));
     }
 
     private Header[] headersAt(long offset) {

@@ -187,13 +187,9 @@ final class BrokerLink implements AutoCloseable {
 
     /** A batch in a transaction follows the first version of that protocol. */
     static ProduceRequest.Builder append(Topics.Topic topic, @Nullable String transactionalId, MemoryRecords batch) {
-        return append(topic, transactionalId, batch, -1);
-    }
-
-    static ProduceRequest.Builder append(Topics.Topic topic, @Nullable String transactionalId, MemoryRecords batch, int acks) {
         var request = new ProduceRequestData()
                 .setTransactionalId(transactionalId)
-                .setAcks((short) acks)
+                .setAcks((short) -1)
                 .setTimeoutMs(TIMEOUT_MS);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
