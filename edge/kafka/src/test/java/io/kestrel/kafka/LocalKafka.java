@@ -27,6 +27,12 @@ public final class LocalKafka implements AutoCloseable {
             broker.heartbeat.interval.ms=300
             """;
 
+    /** Takes a quarter off a trade's wait, but keeps idle brokers busy, so tests go without. See journal/kafka-rounds.md. */
+    private static final String QUICK = """
+            replica.fetch.wait.max.ms=1
+            log.index.interval.bytes=65536
+            """;
+
     private final Path folder;
     private final int firstPort;
     private final int count;
@@ -51,7 +57,7 @@ public final class LocalKafka implements AutoCloseable {
                 new LocalKafka(Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         // Benchmarks run on these, and should not wait for the brokers' heaps to grow.
         kafka.javaFlags = "-Xms1g -Xmx1g -XX:+AlwaysPreTouch";
-        kafka.startAll(false, String.join("\n", List.of(arguments).subList(3, arguments.length)));
+        kafka.startAll(false, QUICK + String.join("\n", List.of(arguments).subList(3, arguments.length)));
         System.out.println("ready: " + kafka.bootstrap());
         Thread.currentThread().join();
     }

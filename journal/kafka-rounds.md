@@ -1,0 +1,61 @@
+# Why a trade on Kafka takes so long
+
+With synced topics a trade's p99 on three brokers was about 60 ms. The aim was half. **It was missed:** two broker settings give 37 to 39 ms, and nothing that was tried in our own code helped.
+
+## The roofline
+
+A *round* runs from a batch's send until every replica holds it. One is in flight, so a message waits half a round and then takes one. A trade takes two such hops and three of our commits.
+
+`strace` on brokers of Kafka 4.4 shows what a replica does for each batch, one call after another and under the log's lock:
+
+| Call | On a lightly used disk, in ms |
+| --- | --- |
+| `fsync` of the log | 0.5 |
+| `msync` of the offset index, and of the time index | 0.3 each |
+| `fsync` of each index again, and of the index of aborted transactions, which our anchors create | 0.1 each |
+
+The leader wakes its followers only afterwards, so a round is **twelve syncs in a row**, where our own commit has one. Beside a cluster at 300,000 orders/s on the same disk it takes about 9 ms, judging by the waits below.
+
+| Part of a trade, at the median | ms | Least with these brokers |
+| --- | --- | --- |
+| Two commits, as for an answer | 6 | 6 |
+| The results' hop | 12 to 15 | 6 to 7, with the replicas side by side |
+| Order management's commit | About 3 | 0, if it overlapped |
+| The trades' hop | 12 to 15 | 6 to 7 |
+| In all | 33 to 39 | About 19, and near 30 at p99 |
+
+## What was tried
+
+`bench --kafka --connections 200 --fault none --warm-up 12 --seconds 6` at 300,000 orders/s, on new brokers, with everything on one 32-core AMD EPYC virtual machine and one disk. A row is one run, in the order of two sittings.
+"Wait" is `replica.fetch.wait.max.ms`, and "index" is `log.index.interval.bytes`. A star means that one broker led both results and trades, so that each follower synced them in turn.
+
+| Variant | Trade p50 / p99, ms | Withheld by the host, s |
+| --- | --- | --- |
+| Defaults | 39.0 / 58.4 | 15 |
+| Index 256 KiB | 34.0 / 52.6 | 3 |
+| The same, and preallocated segments * | 37.2 / 64.0 | 1 |
+| The same index, and four fetchers | 36.1 / 57.6 | 2 |
+| The same index, and a second batch always sent ahead | 49.5 / 74.5 | 3 |
+| Defaults, in the second sitting | 96.2 / 153.5 | 148 |
+| Wait 1 ms | 29.1 / 53.8 | 41 |
+| Wait 0 | 31.6 / 63.1 | 24 |
+| **Wait 1 ms, index 64 KiB** * | 25.5 / 38.5 | 1 |
+| Defaults | 33.0 / 48.6 | 0 |
+| **Wait 1 ms, index 64 KiB** | 23.3 / 36.8 | 0 |
+| The same, and the next batch as soon as the leader has the last (`acks=1`) * | 66.1 / 191.5 | 0 |
+| **Wait 1 ms, index 64 KiB** | 22.1 / 37.6 | 0 |
+
+- **A short wait** lets a follower's fetch expire while the leader syncs. The batch is readable by then, so the replicas sync side by side; `strace` shows that for some batches. The high watermark moves under the log's lock, so it
+  still waits for the leader's sync. Three idle brokers use 0.9 to 1.6 cores for it, against 0.1, and 4 with no wait. By itself it was timed only on a disturbed host.
+- **A sparser index** leaves two of the six syncs nothing to write for most batches. It gained a tenth in one run, which is within the spread of the defaults. At low rates a fetch passes over more batch headers; that was not timed.
+- **Several batches in flight lose** (TRIAL). A broker serves a connection's requests one at a time, so a batch that is sent ahead only fixes its content a round earlier. With `acks=1` the leader is always syncing, and we think that the high watermark
+  then starves for the lock. That trial even left out the check of the commit which it would need. A pause after each batch of results is in the same commit, and was not timed.
+
+The fault tests and the power-cut drill have not been run with the two settings.
+
+## Taking results early was not built
+
+A broker gives a consumer nothing beyond the high watermark, and `read_uncommitted` only concerns transactions, which our batches do not use. Fetching as a replica is for brokers.
+
+What would work is a second, unsynced topic that gets each block too, with its generation. Order management would read both, and `Holdback` would have to split a block at the last result that Kafka holds. It could save
+order management's commit, about 3 ms of a trade, and would tell traders of their fills a whole hop sooner. That is the next step, with distinct preferred leaders for results and trades. Brokers with disks of their own were not measured.
