@@ -48,7 +48,7 @@ The leader wakes its followers only afterwards, so a round is **twelve syncs in 
 - **A short wait** lets a follower's fetch expire while the leader syncs. The batch is readable by then, so the replicas sync side by side; `strace` shows that for some batches. The high watermark moves under the log's lock, so it
   still waits for the leader's sync. Three idle brokers use 0.9 to 1.6 cores for it, against 0.1, and 4 with no wait. By itself it was timed only on a disturbed host.
 - **A sparser index** leaves two of the six syncs nothing to write for most batches. It gained a tenth in one run, which is within the spread of the defaults. At low rates a fetch passes over more batch headers; that was not timed.
-- **Several batches in flight lose** (TRIAL). A broker serves a connection's requests one at a time, so a batch that is sent ahead only fixes its content a round earlier. With `acks=1` the leader is always syncing, and we think that the high watermark
+- **Several batches in flight lose** (28881afb). A broker serves a connection's requests one at a time, so a batch that is sent ahead only fixes its content a round earlier. With `acks=1` the leader is always syncing, and we think that the high watermark
   then starves for the lock. That trial even left out the check of the commit which it would need. A pause after each batch of results is in the same commit, and was not timed.
 
 The fault tests and the power-cut drill have not been run with the two settings.
