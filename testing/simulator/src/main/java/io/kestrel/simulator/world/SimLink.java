@@ -6,6 +6,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class SimLink implements Link {
     private long unhurriedFrames;
     private State state = State.CONNECTING;
     private @Nullable SimLink peer;
+    private final ArrayDeque<byte[]> unread = new ArrayDeque<>();
+    private @Nullable SimAgent agent;
     private boolean owesReset;
     private boolean tied;
 
@@ -172,6 +175,20 @@ public final class SimLink implements Link {
         }
     }
 
+    /** Has an agent read this link, or else the loop again. */
+    void leaveTo(@Nullable SimAgent reader) {
+        agent = reader;
+        if (reader == null && !unread.isEmpty()) {
+            process.post(this::readAll);
+        }
+    }
+
+    void readAll() {
+        while (!unread.isEmpty()) {
+            readNext();
+        }
+    }
+
     void flush() {
         if (!unflushed.isEmpty()) {
             long delayNs = world.network().drawDelayNs();
@@ -229,10 +246,21 @@ public final class SimLink implements Link {
 
     private void onArrival(byte[] frame) {
         if (state != State.CLOSED) {
-            process.post(() -> deliver(frame));
+            unread.add(frame);
+            if (agent != null) {
+                agent.wake();
+            } else {
+                process.post(this::readNext);
+            }
         } else if (owesReset && process.host().isPowered()) {
             owesReset = false;
             signal(out, this::resetPeer);
+        }
+    }
+
+    private void readNext() {
+        if (!unread.isEmpty()) {
+            deliver(unread.remove());
         }
     }
 
@@ -261,7 +289,10 @@ public final class SimLink implements Link {
     }
 
     private void onReset() {
-        process.post(() -> closeBecause("closed by the peer"));
+        process.post(() -> {
+            readAll();
+            closeBecause("closed by the peer");
+        });
     }
 
     private void closeBecause(String cause) {

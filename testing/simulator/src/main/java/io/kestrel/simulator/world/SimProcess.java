@@ -1,5 +1,6 @@
 package io.kestrel.simulator.world;
 
+import io.kestrel.platform.Agent;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
@@ -33,6 +34,7 @@ final class SimProcess implements Platform, Network {
     private final Host host;
     private final RandomGenerator random;
     private final List<DutyCycle> cycles = new ArrayList<>();
+    private final List<SimAgent> agents = new ArrayList<>();
     private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
     private final Set<SimLink> links = new LinkedHashSet<>();
     private final List<SimLink> unflushed = new ArrayList<>();
@@ -46,6 +48,7 @@ final class SimProcess implements Platform, Network {
     private long lastTurnNs;
     private boolean inTurn;
     private long busyUntilNs;
+    private long wakeByNs = Long.MAX_VALUE;
 
     SimProcess(World world, Host host) {
         this.world = world;
@@ -88,7 +91,27 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public Worker worker(String name) {
-        return new SimWorker(world, this);
+        return new SimWorker(world, this, this::post);
+    }
+
+    @Override
+    public Agent agent(String name) {
+        SimAgent agent = new SimAgent(world, this);
+        agents.add(agent);
+        return agent;
+    }
+
+    @Override
+    public void wakeBy(long deadlineNs) {
+        long atNs = world.nowNs() + Math.max(0, deadlineNs - host.nanoTime());
+        if (atNs < wakeByNs) {
+            wakeByNs = atNs;
+            world.after(atNs - world.nowNs(), () -> {
+                if (wakeByNs <= world.nowNs()) {
+                    wake();
+                }
+            });
+        }
     }
 
     @Override
@@ -198,6 +221,28 @@ final class SimProcess implements Platform, Network {
         return tookNs;
     }
 
+    /** Runs an agent's turn in place of the loop, unless the process is frozen or its loop is busy. Returns whether it has. */
+    boolean standIn(Runnable agentsTurn) {
+        if (!alive || paused || world.nowNs() < busyUntilNs) {
+            return false;
+        }
+        boolean wasScheduled = turnScheduled;
+        turnScheduled = true; // It sends for itself.
+        inTurn = true;
+        guard(agentsTurn::run);
+        inTurn = false;
+        turnScheduled = wasScheduled;
+        if (!callbacks.isEmpty()) {
+            wake();
+        }
+        return true;
+    }
+
+    void flushLinks() {
+        unflushed.forEach(SimLink::flush);
+        unflushed.clear();
+    }
+
     void die() {
         alive = false;
         List.copyOf(links).forEach(SimLink::orphan);
@@ -243,12 +288,13 @@ final class SimProcess implements Platform, Network {
         for (int waiting = callbacks.size(); waiting > 0; waiting--) {
             callbacks.remove().run();
         }
+        agents.forEach(SimAgent::beforeCycles);
+        wakeByNs = Long.MAX_VALUE;
         boolean busy = false;
         for (int i = 0; i < cycles.size(); i++) {
             busy |= cycles.get(i).run(nanoTime());
         }
-        unflushed.forEach(SimLink::flush);
-        unflushed.clear();
+        flushLinks();
         turnScheduled = wasScheduled;
         if (busy || !callbacks.isEmpty()) {
             wake();

@@ -16,10 +16,13 @@ final class SimWorker implements Worker {
 
     private final World world;
     private final SimProcess process;
+    private final Consumer<Runnable> handBack;
     private final ArrayDeque<Job> jobs = new ArrayDeque<>();
     private long lastHandoverNs;
 
-    SimWorker(World world, SimProcess process) {
+    /** {@code handBack} gets the callback of each job that has ended. */
+    SimWorker(World world, SimProcess process, Consumer<Runnable> handBack) {
+        this.handBack = handBack;
         this.world = world;
         this.process = process;
     }
@@ -30,7 +33,7 @@ final class SimWorker implements Worker {
             T result = resultOf(job);
             lastHandoverNs =
                     Math.max(lastHandoverNs, world.nowNs() + world.random().nextLong(LONGEST_HANDOVER_NS));
-            world.after(lastHandoverNs - world.nowNs(), () -> process.post(() -> done.accept(result)));
+            world.after(lastHandoverNs - world.nowNs(), () -> handBack.accept(() -> done.accept(result)));
         });
         if (jobs.size() == 1) {
             awaitDisk();
