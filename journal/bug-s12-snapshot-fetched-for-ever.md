@@ -35,5 +35,5 @@ Each job on the slow disk takes a random 0 to 150 ms. Once other changes had shi
 A model that traced it suspected a lost sync, since 16 fetches took 1,886 ms on average in 0.4.0 and 1,733 ms afterwards. That was chance: at a fixed 75 ms a job they take 1,810 and 1,803 ms.
 The disk now sticks as the fetch begins, and the test checks that the fetch never ends. It was seen to fail if the leader ignores its disk, and if it keeps no more log at all.
 
-Random seed 2056 shows the case with far more output than state: a member of the bus installs one snapshot after another while a guest's streams grow, and does not catch up in the time allowed.
-`RandomSeedsTest` runs that seed and expects exactly this failure.
+Until [commits were timed differently](log-agent.md), random seed 2056 showed the case with far more output than state: a member of the bus installs one snapshot after another while a guest's streams grow, and does not catch up in the time allowed.
+It passes now by the luck of its draws, and the cause is still there.

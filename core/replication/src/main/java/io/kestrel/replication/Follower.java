@@ -37,6 +37,8 @@ final class Follower implements Role {
     /** How much of the log the leader wants synced. */
     private long wantedIndex;
 
+    private boolean unhurried;
+
     private boolean ackDue;
     private boolean admitting;
 
@@ -83,8 +85,8 @@ final class Follower implements Role {
     }
 
     @Override
-    public boolean putsOffSync(long nowNs) {
-        return link != null && store.flushedIndex() >= wantedIndex;
+    public boolean putsOffSync() {
+        return link != null && unhurried && store.flushedIndex() >= wantedIndex;
     }
 
     /** Sends by the leader's link. */
@@ -210,7 +212,8 @@ final class Follower implements Role {
         }
         installer.abandon();
         verifiedIndex = Math.max(verifiedIndex, take(append));
-        if (!append.unhurried()) {
+        unhurried = append.unhurried();
+        if (!unhurried) {
             wantedIndex = verifiedIndex;
         }
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);

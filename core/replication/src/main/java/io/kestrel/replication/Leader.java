@@ -1,13 +1,11 @@
 package io.kestrel.replication;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -68,15 +66,10 @@ final class Leader implements Role {
 
     private long nextCheckNs;
     private long caughtUpNs;
-    /** The entries through this one have gone to the disk and the followers. */
+    /** Later entries are new in this turn. */
     private long releasedIndex;
 
-    /** How many of the later ones may wait for another, and until when. */
-    private int patientEntries;
-
-    private long patientUntilNs;
     private boolean followersServe;
-    private static final LongSupplier EAGER = Knobs.of("eager", 1);
     private boolean endorsed;
     private boolean sending;
     private boolean excusable;
@@ -162,21 +155,6 @@ final class Leader implements Role {
         return commandIndex;
     }
 
-    /** The entry that has just been proposed need not be synced or sent before another is, or before this time. */
-    void letWait(long untilNs) {
-        patientUntilNs = patientEntries++ == 0 || untilNs - patientUntilNs < 0 ? untilNs : patientUntilNs;
-    }
-
-    @Override
-    public boolean putsOffSync(long nowNs) {
-        return log.lastIndex() - releasedIndex == patientEntries && patientEntries > 0 && nowNs - patientUntilNs < 0;
-    }
-
-    /** Whether a commit starts in this turn. */
-    boolean hasNewEntries(long nowNs) {
-        return releasedIndex < log.lastIndex() && !putsOffSync(nowNs);
-    }
-
     /** Whether this node's own sync may be all that a commit lacks. */
     boolean mayCommit() {
         for (int i = 0; i < followers.size(); i++) {
@@ -242,14 +220,11 @@ final class Leader implements Role {
     @Override
     public void forward(long nowNs) {
         sending = false;
-        if (putsOffSync(nowNs)) {
-            platform.wakeBy(patientUntilNs);
-            return;
-        }
+
         boolean newEntries = releasedIndex < log.lastIndex();
         releasedIndex = log.lastIndex();
-        patientEntries = 0;
-        spares.choose(nowNs);
+
+        spares.choose(succession.isYielding(), nowNs);
         // Links are written in this order, and a send takes as long as a wake-up.
         sendTo(false, newEntries, nowNs);
         sendTo(true, newEntries, nowNs);
@@ -261,7 +236,7 @@ final class Leader implements Role {
     private void sendTo(boolean spare, boolean newEntries, long nowNs) {
         for (int i = 0; i < followers.size(); i++) {
             if (followers.get(i).spare == spare) {
-                sending |= followers.get(i).sendEntries(round, newEntries, followersServe && EAGER.getAsLong() == 1, nowNs);
+                sending |= followers.get(i).sendEntries(round, newEntries, followersServe, nowNs);
             }
         }
     }
@@ -445,7 +420,7 @@ final class Leader implements Role {
         }
         if (best > before && best >= firstIndex) {
             history.commit(best);
-            
+
             if (before < firstIndex) {
                 // The followers' digests are all that this node now waits for.
                 nextHeartbeatNs = nowNs;

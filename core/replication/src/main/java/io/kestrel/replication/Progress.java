@@ -1,7 +1,5 @@
 package io.kestrel.replication;
 
-import java.util.function.LongSupplier;
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Link;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -12,7 +10,7 @@ final class Progress {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int UNSYNCED_BYTES = 16 << 20;
     /** A spare rests for so many times what a sync takes it, or for a heartbeat if that is less. */
-    private static final LongSupplier REST = Knobs.of("rest", 16);
+    private static final int REST_SYNCS = 16;
 
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
@@ -50,7 +48,7 @@ final class Progress {
     private long toldCommitIndex;
     private final UsualTime usual = new UsualTime();
 
-    /** How much it has been asked to sync, and when. */
+    /** How much it has been asked to sync, when that last was the whole log, and when it was last asked at all. */
     private long askedIndex;
 
     private long askedNs;
@@ -107,14 +105,19 @@ final class Progress {
                 && log.bytesAfter(syncedIndex) - log.bytesAfter(history.commitIndex()) <= 2 * BATCH_BYTES;
     }
 
-    /** For how long it has owed an acknowledgement. */
-    long owedNs(long nowNs) {
-        return timedIndex == 0 ? 0 : nowNs - timedNs;
+    /** Whether it has been asked to sync something, and has not said that it has. */
+    boolean owes() {
+        return timedIndex != 0;
     }
 
-    /** About how long it would take to acknowledge new entries. */
-    long slownessNs(long nowNs) {
-        return Math.max(usual.ns(), owedNs(nowNs));
+    /** For how long. */
+    long owedNs(long nowNs) {
+        return owes() ? nowNs - timedNs : 0;
+    }
+
+    /** How long it usually takes to acknowledge new entries. */
+    long usualNs() {
+        return usual.ns();
     }
 
     /** The index after which it needs the leader's log. */
@@ -225,8 +228,10 @@ final class Progress {
 
     /** A rest ends with new entries if they come soon, so that the spare is timed beside the others. */
     private boolean isResting(boolean newEntries, long nowNs) {
-        long restNs = Math.min(settings.heartbeatNs(), REST.getAsLong() * usual.ns());
-        return spare && nowNs - askedNs < (newEntries ? restNs : 2 * restNs) && log.bytesAfter(askedIndex) < BATCH_BYTES;
+        long restNs = Math.min(settings.heartbeatNs(), REST_SYNCS * usual.ns());
+        return spare
+                && nowNs - askedNs < (newEntries ? restNs : 2 * restNs)
+                && log.bytesAfter(askedIndex) < BATCH_BYTES;
     }
 
     private void onAsked(long nowNs) {

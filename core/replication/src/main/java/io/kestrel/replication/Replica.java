@@ -1,6 +1,5 @@
 package io.kestrel.replication;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -12,7 +11,6 @@ import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,9 +44,8 @@ public final class Replica implements Leadership {
 
     private long lastCycleNs;
     private boolean stopping;
-    private boolean hasReaders;
+
     private boolean sharesCommits;
-    private static final LongSupplier LAZY = Knobs.of("lazy", 1);
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
     public Replica(Platform platform, Settings settings, Key key, Disk disk, Scratchpad pad, StateMachine machine)
@@ -133,7 +130,7 @@ public final class Replica implements Leadership {
     /** The second: sets the disk and the peers to work on what is new, and delivers what has been applied meanwhile. */
     public void forward(long nowNs) {
         if (!stopping) {
-            flush(nowNs);
+            flush();
             roles.current().forward(nowNs);
             if (sharesCommits && roles.current() instanceof Leader leader) {
                 leader.shareCommit();
@@ -167,15 +164,10 @@ public final class Replica implements Leadership {
 
         boolean led = isLeading();
         roles.poll(nowNs);
-        flush(nowNs);
+        flush();
         store.prepareFiles(nowNs);
         store.agent.attend(roles.current() instanceof Follower follower && !isRecovering() ? follower.link() : null);
         return led != isLeading() || (roles.current() instanceof Leader leader && leader.isSending());
-    }
-
-    /** Says whether anyone reads this node's output. If not, a follower applies only at each tick, which costs it less. */
-    public void setHasReaders(boolean readers) {
-        hasReaders = readers;
     }
 
     /**
@@ -194,13 +186,12 @@ public final class Replica implements Leadership {
             return true;
         }
         follower.forward(nowNs);
-        flush(nowNs);
-        // A new leader waits for its followers' first digests.
-        return (hasReaders || LAZY.getAsLong() == 0 || !log.has(applier.appliedIndex(), term())) && applier.hasNews();
+        flush();
+        return applier.hasNews();
     }
 
-    private void flush(long nowNs) {
-        if (!store.isRoutine() || !roles.current().putsOffSync(nowNs)) {
+    private void flush() {
+        if (!store.isRoutine() || !roles.current().putsOffSync()) {
             store.flush();
         }
     }
@@ -309,18 +300,8 @@ public final class Replica implements Leadership {
     }
 
     @Override
-    public void letWait(long untilNs) {
-        ((Leader) roles.current()).letWait(untilNs);
-    }
-
-    @Override
-    public boolean hasNewEntries(long nowNs) {
-        return roles.current() instanceof Leader leader && leader.hasNewEntries(nowNs);
-    }
-
-    @Override
-    public long usualSyncNs() {
-        return store.usualSyncNs();
+    public long steadySyncNs() {
+        return store.steadySyncNs();
     }
 
     @Override

@@ -5,7 +5,7 @@ sealed interface Role permits Follower, Candidate, Leader {
     void poll(long nowNs);
 
     /** Whether the entries that have yet to go to the disk may wait for more. */
-    default boolean putsOffSync(long nowNs) {
+    default boolean putsOffSync() {
         return false;
     }
 

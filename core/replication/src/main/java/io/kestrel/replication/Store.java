@@ -34,6 +34,7 @@ final class Store {
     private long flushedSerial = -1;
 
     private long syncStartNs;
+    private long steadySyncNs;
     private boolean ranActions;
     private long lastSyncNs;
 
@@ -85,6 +86,11 @@ final class Store {
     /** A moving mean of finished syncs, in which one stall counts for little. */
     long usualSyncNs() {
         return usualSync.ns();
+    }
+
+    /** It follows the mean down at once, and up by 3% a sync. */
+    long steadySyncNs() {
+        return steadySyncNs;
     }
 
     /** The mean takes several syncs to rise, and a disk that has just become slow must not pass for a quick one. */
@@ -183,6 +189,7 @@ final class Store {
         syncStartNs += lastSyncNs;
         syncTimes.record(lastSyncNs);
         usualSync.record(lastSyncNs);
+        steadySyncNs = Math.min(usualSync.ns(), steadySyncNs + steadySyncNs / 32 + 1_000);
         syncedBallot = batch.ballot;
         syncedIndex = batch.lastIndex;
         syncedSerial = batch.lastSerial;

@@ -58,26 +58,6 @@ public final class Proposer implements Host.Observer {
         }
     }
 
-    /** See {@link Leadership#letWait}. */
-    public void letWait(long waitNs) {
-        if (replica.get().isLeading() && waitNs > 0) {
-            replica.get().letWait(platform.nanoTime() + waitNs);
-        }
-    }
-
-    /** See {@link Leadership#hasNewEntries}. */
-    public boolean hasNewEntries(long nowNs) {
-        return replica.get().hasNewEntries(nowNs);
-    }
-
-    public long usualSyncNs() {
-        return replica.get().usualSyncNs();
-    }
-
-    public void wakeBy(long deadlineNs) {
-        platform.wakeBy(deadlineNs);
-    }
-
     public Stopwatch stopwatch() {
         return stopwatch;
     }
@@ -97,10 +77,6 @@ public final class Proposer implements Host.Observer {
     /** See {@link Leadership#onProof}. */
     void onProof(Lineage proof) {
         replica.get().onProof(proof);
-    }
-
-    public boolean isCommitting() {
-        return !uncommitted.isEmpty();
     }
 
     /** How many commands are proposed and not yet applied. */

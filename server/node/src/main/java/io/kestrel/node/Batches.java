@@ -1,13 +1,12 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.Knobs;
+import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
-import io.kestrel.replication.ReplicaView;
+import io.kestrel.replication.Leadership;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,21 +20,16 @@ import org.agrona.DirectBuffer;
 final class Batches {
     private static final int ENTRY_BYTES = 16 << 10;
 
-    /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
-    private static final LongSupplier GROW = Knobs.of("grow", 1500);
-    private static final LongSupplier RIDE = Knobs.of("ride", 99999);
-
     /**
-     * Each entry causes a dozen syncs along its path. After one of this size, which means load, the next waits this long even
-     * if the disks are idle: fewer syncs are so much quicker that trades leave sooner. See journal/order-path.md.
+     * Entries are so many syncs apart. Each causes a dozen syncs along its path, three of them here, and closer entries would only
+     * queue behind each other's. A round trip is left out, since entries share no queue for that. See journal/log-agent.md.
      */
-    private static final int BUSY_BYTES = 2 << 10;
-
-    private static final LongSupplier GAP = Knobs.of("gap", 1200);
+    private static final int GAP_SYNCS = 3;
 
     private record Part(Session gateway, int bytes) {}
 
-    private final ReplicaView replica;
+    private final Platform platform;
+    private final Leadership replica;
     private final Proposer proposer;
     private final Valve valve;
     private final Confirmations confirmations;
@@ -45,9 +39,9 @@ final class Batches {
     private final Writer entry = new Writer();
     private List<Part> parts = new ArrayList<>();
     private long proposedNs;
-    private long gapNs;
 
-    Batches(ReplicaView replica, Proposer proposer, Valve valve, Confirmations confirmations) {
+    Batches(Platform platform, Leadership replica, Proposer proposer, Valve valve, Confirmations confirmations) {
+        this.platform = platform;
         this.replica = replica;
         this.proposer = proposer;
         this.valve = valve;
@@ -84,13 +78,12 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
-        long waitNs = proposer.isCommitting() ? GROW.getAsLong() * 1000 : gapNs;
-        if (nowNs - proposedNs >= waitNs || (nowNs - proposedNs >= RIDE.getAsLong() * 1000 && proposer.hasNewEntries(nowNs))) {
+        long gapNs = GAP_SYNCS * replica.steadySyncNs();
+        if (nowNs - proposedNs >= gapNs) {
             proposedNs = nowNs;
-            gapNs = entry.length() >= BUSY_BYTES / 2 ? GAP.getAsLong() * 1000 : 0;
             propose();
         } else {
-            proposer.wakeBy(proposedNs + waitNs);
+            platform.wakeBy(proposedNs + gapNs);
         }
     }
 

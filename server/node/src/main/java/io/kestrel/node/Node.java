@@ -103,7 +103,7 @@ public final class Node {
         valve = new Valve(platform, group, replica, host, proposer, pressures);
         silences = new SilenceWatch(group, replica, host, proposer);
         Confirmations confirmations = new Confirmations(platform.nanoTime());
-        batches = new Batches(replica, proposer, valve, confirmations);
+        batches = new Batches(platform, replica, proposer, valve, confirmations);
         Guests guests = new Guests(host, buffers, budgetBytes);
         requests = new Requests(
                 config.id(),
@@ -333,7 +333,7 @@ public final class Node {
         lead.notice();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs, revocations);
-        replica.setHasReaders(feeds.hasReaders());
+
         detour.poll(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
         replica.setSpareDiskBytes(pressures.spareDiskBytes());
@@ -341,7 +341,7 @@ public final class Node {
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);
-        
+
         buffers.poll(nowNs);
         repairer.poll(nowNs);
         more |= port.poll(nowNs);

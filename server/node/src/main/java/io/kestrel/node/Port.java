@@ -66,7 +66,7 @@ final class Port implements Link.Listener {
 
     @Override
     public void onOpen(Link link) {
-        if (link.identity().scope() == Scope.TRADE || link.identity().scope() == Scope.METRICS) {
+        if (link.identity().scope().isOfAccount() || link.identity().scope() == Scope.METRICS) {
             link.fail(new MalformedException("a " + link.identity().scope() + " key may not talk to a replica"));
         } else {
             sessions.put(link, new Session(link, out, shares));
@@ -78,8 +78,11 @@ final class Port implements Link.Listener {
         Session session = requireNonNull(sessions.get(link));
         if (frame.capacity() > 0 && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
             session.require(session.scope() == Scope.NODE, "take part in replication");
+            session.replicating = true;
             peers.onFrame(link, frame);
         } else if (session.scope() == Scope.NODE) {
+            // The log's thread may be reading such a link, while the loop applies.
+            session.require(!session.replicating, "call on a link that carries its log");
             handle(session, frame, 0);
         } else {
             // Decoding a long list would stop the loop for longer than an election timeout.

@@ -52,6 +52,7 @@ final class Session {
     long heardNs;
     boolean watching;
     boolean submitting;
+    boolean replicating;
 
     /** Bytes of its batches, blocks and calls that are not yet answered. */
     long unansweredBytes;

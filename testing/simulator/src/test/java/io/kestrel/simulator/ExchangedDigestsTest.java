@@ -40,7 +40,12 @@ class ExchangedDigestsTest {
         // The leader learns of no difference, so the follower must see it for itself.
         scenario.world.network().cut(List.of(follower.host()), List.of(leader.host()));
         DivergenceTest.inventMoney(follower);
-        tradeFor(NOTICED_WITHIN_MS);
+        // Only the slow member can now commit the command after which the two differ.
+        long appliedIndex = scenario.statusOf(follower).appliedIndex();
+        for (int ms = 0; ms < 100 && scenario.statusOf(leader).commitIndex() <= appliedIndex; ms++) {
+            tradeFor(1);
+        }
+        tradeFor(5);
         leader.host().crash();
         scenario.awaitLog(follower, "elected");
         scenario.waitSeconds(1);

@@ -2,7 +2,6 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testkit.KnownBug;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -29,11 +28,7 @@ class RandomSeedsTest {
     void soDoSeedsThatHaltOrLoseAGroup() {
         Batch batch = new Batch(Simulation.LAST_PLAIN_SEED + 1, SEEDS / 4, 5).run(CORES, verdict -> {});
 
-        // In that seed a follower fetches one snapshot after another, with far more output than state.
-        String known = "seed 2056 failed: PROGRESS: waited in vain until bus-1 has all its members";
-        List<String> failures = batch.failures().stream().map(Batch::describe).toList();
-        assertThat(failures).allMatch(failure -> failure.startsWith(known));
-        KnownBug.expectFailure("S12", () -> assertThat(failures).isEmpty());
+        assertThat(batch.failures().stream().map(Batch::describe)).isEmpty();
     }
 
     @Test

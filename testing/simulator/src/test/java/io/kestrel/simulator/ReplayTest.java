@@ -28,7 +28,7 @@ class ReplayTest {
     private final Replica replaying = scenario.peersOf(leader).get(1);
 
     ReplayTest() {
-        scenario.trade(5_000);
+        scenario.trade(6_500);
     }
 
     @ParameterizedTest
@@ -74,6 +74,9 @@ class ReplayTest {
     @Test
     void aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays() {
         restartSlowly(false);
+        // A check follows these commands at once, and the next is not due for 100 ms.
+        scenario.exchange.topUp();
+        scenario.exchange.await("it is checked", scenario.exchange.operator()::isIdle);
         long checkedIndex = scenario.statusOf(current).appliedIndex();
         scenario.exchange.topUp();
         scenario.exchange.await("it is committed", scenario.exchange.operator()::isIdle);

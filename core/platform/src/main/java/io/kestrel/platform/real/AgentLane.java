@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Agent;
 import io.kestrel.platform.DutyCycle;
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Link;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
@@ -21,7 +20,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +31,6 @@ final class AgentLane implements Agent {
 
     /** About what it costs to sleep on the lock and be woken. */
     private static final long SPIN_NS = 30_000;
-
-    private static final LongSupplier ON = Knobs.of("agent", 1);
-    private static final LongSupplier BACK = Knobs.of("back", 0);
 
     private final EventLoop loop;
     private final ReentrantLock lock;
@@ -88,7 +83,7 @@ final class AgentLane implements Agent {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void attend(@Nullable Link link) {
-        Wire next = link == null || ON.getAsLong() != 1 ? null : ((TcpLink) link).wire();
+        Wire next = link == null ? null : ((TcpLink) link).wire();
         Wire last = attended;
         if (next != last) {
             if (last != null) {
@@ -110,7 +105,7 @@ final class AgentLane implements Agent {
         }
     }
 
-    /** Called by the loop before its cycles. So a job that is stuck, or a thread that is, hides no frame for over a tick. */
+    /** Called by the loop before its cycles, so that an agent which is held up hides no frame from them for long. */
     void readIfNeglected(long nowNs) {
         if (nowNs - readNs >= DutyCycle.TICK_NS / 2) {
             read(nowNs);
@@ -159,7 +154,7 @@ final class AgentLane implements Agent {
             takeLock();
         } else if (callbacks.isEmpty()) {
             return;
-        } else if (ON.getAsLong() == 0 || !lock.tryLock()) {
+        } else if (!lock.tryLock()) {
             // The loop is awake, and the next job need not wait for it.
             loop.execute(runCallbacks);
             return;
@@ -186,7 +181,8 @@ final class AgentLane implements Agent {
         needsLoop |= loop.isRunning() && unwritten.writeSome();
         Wire wire = attended;
         if (wire != null && !isWatchOutdated()) {
-            wire.leaveToAgent(BACK.getAsLong() == 0 || (BACK.getAsLong() == 1 && jobs.isEmpty()));
+            // During a job the loop reads, so a slow disk holds up no heartbeat.
+            wire.leaveToAgent(jobs.isEmpty());
         }
         return needsLoop;
     }

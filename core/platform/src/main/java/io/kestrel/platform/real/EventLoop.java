@@ -1,6 +1,5 @@
 package io.kestrel.platform.real;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Agent;
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
@@ -13,8 +12,6 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Inet4Address;
@@ -33,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +46,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private static final long DO_NOT_BLOCK = -1;
     private static final long TASK_SLICE_NS = 1_000_000;
     private static final long NO_TASKS = -1;
+    private static final long LINGER_NS = 1_000_000;
     private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
 
     /** The duty cycles run again after this many sockets, however many more are ready. */
@@ -77,7 +76,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     /** Held by whichever thread runs the program. The loop lets go while it waits, so that its agent can stand in. */
     private final ReentrantLock lock = new ReentrantLock();
-    private static final LongSupplier LINGER = Knobs.of("linger", 1000);
 
     /** What the loops of one program share. Only a server has keys to check. */
     record Host(
@@ -292,7 +290,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @Override
     public void wakeBy(long deadlineNs) {
-        wakeByNs = hasDeadline && wakeByNs - deadlineNs < 0 ? wakeByNs : deadlineNs;
+        wakeByNs = byDeadline(deadlineNs);
         hasDeadline = true;
     }
 
@@ -397,8 +395,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy) {
             pace.rest(helpSiblings);
         }
-        long lingerNs = LINGER.getAsLong() * 1000;
-        int events = !busy && lingers && lingerNs > 0 ? pollUntil(hasDeadline && wakeByNs - polledNs < lingerNs ? wakeByNs : polledNs + lingerNs) : 0;
+        int events = !busy && lingers ? pollUntil(byDeadline(polledNs + LINGER_NS)) : 0;
         if (events == 0) {
             events = poll(busy || pace.isSpinning() ? DO_NOT_BLOCK : waitNs());
         }
@@ -442,7 +439,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         return workLeft;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck")
+    @SuppressWarnings({"ThreadPriorityCheck", "LockNotBeforeTry"})
     private int pollUntil(long deadlineNs) {
         int events = poll(DO_NOT_BLOCK);
         while (events == 0 && nanoTime() - deadlineNs < 0) {
@@ -453,6 +450,10 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             events = poll(DO_NOT_BLOCK);
         }
         return events;
+    }
+
+    private long byDeadline(long timeNs) {
+        return hasDeadline && wakeByNs - timeNs < 0 ? wakeByNs : timeNs;
     }
 
     private long waitNs() {

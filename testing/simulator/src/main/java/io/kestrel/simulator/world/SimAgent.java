@@ -23,6 +23,7 @@ final class SimAgent implements Agent {
     private @Nullable SimLink attended;
     private int jobs;
     private boolean waking;
+
     private long readNs;
 
     SimAgent(World world, SimProcess process) {
@@ -60,14 +61,18 @@ final class SimAgent implements Agent {
         cutIn();
     }
 
-    /** A frame has come by the attended link. */
+    /** A frame has come by the attended link. During a job it is the loop's to read. */
     void wake() {
-        if (jobs == 0 && !waking) {
+        if (jobs > 0) {
+            process.post(this::read);
+        } else if (!waking) {
             waking = true;
             world.after(process.random().nextLong(LONGEST_WAKE_UP_NS), () -> {
                 waking = false;
                 if (jobs == 0) {
                     standIn();
+                } else {
+                    process.post(this::read);
                 }
             });
         }
@@ -93,7 +98,8 @@ final class SimAgent implements Agent {
 
     private void standIn() {
         if (!process.standIn(this::takeTurn)) {
-            process.post(this::takeTurn);
+            process.post(this::runCallbacks);
+            process.post(this::read);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.kestrel.simulator.world;
 
-import io.kestrel.platform.Agent;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Agent;
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Key;

@@ -1,0 +1,84 @@
+# A log agent, lasting spares, and batches that clock themselves
+
+## The problem
+
+At 300,000 orders/s a commit took 0.9 ms, and we had blamed the disk. A trace of the scheduler and the block layer, 4 s long and on a
+machine with some other work, showed that the disk is the smaller part:
+
+| Step | Median, us | p99 |
+| --- | --- | --- |
+| The disk writes a block | 68 | 430 |
+| It flushes | 51 | 199 |
+| A log's thread is woken, three times a sync | 28 | 640 |
+| A loop is woken | 31 | 684 |
+
+The log's threads spent as long queued as running, mostly behind replicas' loops, and while six cores were idle. So a commit is a chain of
+wake-ups, each with a long tail. The follower that commits did without also changed with nearly every entry, so it still made 70% of the
+leader's syncs. And three constants, of 1.2, 1.5 and 2 ms, suited only this disk.
+
+## The agent
+
+| Option | Why, or why not |
+| --- | --- |
+| The follower's loop writes the log itself | A stuck disk would silence its heartbeats and `status` |
+| Linux's asynchronous I/O from the loop | Submitting blocks on a frozen file system, or on the journal for the file's time |
+| A thread that owns the peers' sockets and Raft, with queues to the rest | Every duty reads the replica's state, and would become asynchronous |
+| Two equal threads that pass the loop between them | Netty's loop belongs to one thread |
+| **The log's thread stands in for the loop, under the loop's lock** | The program stays single-threaded, so TLS, the witness and Raft need no change |
+
+While it has no write, the agent waits for the leader's socket itself. It reads, appends, writes, testifies and acknowledges. During the
+write the loop has the socket again, so a stuck disk is what it always was. The loop applies with the lock released, on its own core, which keeps
+what it fetched during the commit. On a leader the agent wakes the loop only if its sync may be all that a commit lacks.
+
+The agent does only the routine (`Replica.runErrand`). A vote, an admission or a change of role is left to the loop, since a bus member must mark
+its disk between granting a vote and syncing it.
+
+## Spares
+
+A follower is a spare while a majority is quicker by its measured syncs, and it must be 1.5 times as quick as another to take its place. It syncs once in 16
+of its own sync times, or once a heartbeat. A member whose sync has taken twice its usual time counts as quicker than nobody, so a stall
+costs about 1 ms more here, where it cost up to 2. Order management's spare has readers, so it gets each entry and each commit at once,
+marked as needing no sync yet. A node of 0.4.0 ignores the mark.
+
+Our first rule brought a spare in when the other had taken 1.5 times the *spare's* usual time. That waits longest where the spare is far away.
+
+## Batches
+
+Entries of requests are three of the leader's syncs apart. The time follows the syncs' mean down at once and up by 3% a sync, so that one stall does not
+widen the gap. The first request after a pause leaves at once.
+
+## Each change by itself
+
+All variants [took turns within one run](order-path.md#measuring-on-a-noisy-host), for about 2.4 s each, at 300,000/s over 40,000 connections on 32 AMD EPYC cores.
+Cells are a trade's p50 / p90 / p99 in ms from when it was sent, and only one column compares. The p99 of so short a time is mostly luck. Columns
+are headed by the seconds that the host withheld in 80.
+
+| | 5 | 33 | Replicas' cores | Disk writes a second |
+| --- | --- | --- | --- | --- |
+| No agent, and no spare | 6.8 / 9.4 / 12.6 | 10.0 / 18.4 / 31.3 | 6.2 | 22,200 |
+| A lasting spare | 6.8 / 9.7 / 13.3 | 10.3 / 16.9 / 24.7 | 5.9 | 17,100 |
+| And the agent, which keeps the socket during a write | 6.6 / 8.8 / 11.6 | 9.3 / 14.9 / 20.7 | 6.0 | 16,700 |
+| That, with followers that apply only every 5 ms unless they have readers | 6.7 / 9.1 / 12.3 | 9.5 / 15.6 / 22.0 | 5.8 | 17,100 |
+| That, with the loop reading during a write | 6.8 / 9.4 / 13.5 | 8.7 / 13.8 / 18.6 | 5.9 | 16,900 |
+| That, with the loop always reading too | 6.7 / 8.8 / 12.0 | 9.5 / 14.7 / 21.0 | 5.9 | 16,600 |
+| The fourth, with order management's spare sent nothing while it rests | 6.4 / 9.3 / 13.0 | 8.0 / 12.5 / 18.0 | 5.6 | 16,700 |
+
+The last row costs an answer 1.5 to 3 ms at the median, so it lost. Applying every 5 ms saves 0.2 cores, which did not pay for a second way of waking.
+
+| Entries of requests | 2 | 2 | Disk writes a second |
+| --- | --- | --- | --- |
+| At once | 6.4 / 9.1 / 14.0 | 6.4 / 10.2 / 15.1 | 24,100 |
+| 0.6 ms apart | 6.2 / 9.1 / 14.6 | 6.7 / 9.8 / 14.1 | 21,900 |
+| 1.2 to 1.5 ms | 5.7 / 7.3 / 9.9 | 5.8 / 8.3 / 12.3 | 18,100 |
+| 2 ms | 6.1 / 7.8 / 10.2 | 6.4 / 8.3 / 10.6 | 13,800 |
+| 1.2 to 1.5 ms, with receipts held 0.4 ms for their results | 5.5 / 8.2 / 15.2 | 5.7 / 8.1 / 11.7 | 17,100 |
+| That, and requests join any commit that starts after 0.5 ms | 5.6 / 7.2 / 10.1 | 5.7 / 7.9 / 12.7 | 18,300 |
+
+| Scheduling | 6 | 3 | Replicas' cores |
+| --- | --- | --- | --- |
+| Leaders poll for 1 ms | 5.7 / 7.5 / 13.4 | 5.5 / 7.0 / 10.3 | 5.7 |
+| For 0.1 ms | 6.0 / 7.6 / 9.6 | 6.1 / 7.8 / 9.6 | 4.9 |
+| Not at all | 6.5 / 8.4 / 10.6 | 6.2 / 7.9 / 10.3 | 4.5 |
+| Not at all, with real-time loops and agents | 5.6 / 8.0 / 14.0 | 5.5 / 7.5 / 16.9 | 4.6 |
+| 1 ms, with each replica confined to three cores | 5.4 / 7.5 / 10.9 | 5.5 / 7.0 / 9.4 | 5.5 |
+| 1 ms, with 11 cores for the replicas alone | 5.5 / 7.5 / 11.4 | 5.2 / 6.7 / 8.3 | 5.6 |

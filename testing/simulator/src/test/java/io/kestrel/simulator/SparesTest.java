@@ -1,0 +1,96 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.replication.PeerMessage;
+import io.kestrel.simulator.exchange.Replica;
+import io.kestrel.simulator.world.Host;
+import io.kestrel.simulator.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A follower that commits can do without. */
+class SparesTest {
+    private final Scenario scenario = new Scenario(3);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1"})
+    void theSlowerFollowerSyncsSeldom(String group) {
+        Replica leader = scenario.awaitLeader(group);
+        Host near = scenario.peersOf(leader).get(0).host();
+        Host far = distant(leader);
+        Map<Host, Integer> syncs = new HashMap<>();
+        scenario.world.trace().onSend((link, frame) -> {
+            if (link.remote().equals(leader.host())
+                    && link.local().name().startsWith(group)
+                    && frame.getByte(0) < NodeMessage.FIRST_TAG
+                    && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Ack ack
+                    && ack.sentNs() == 0) {
+                syncs.merge(link.local(), 1, Integer::sum);
+            }
+        });
+
+        tradeFor(1_000);
+
+        assertThat(syncs.getOrDefault(far, 0)).isPositive().isLessThan(syncs.getOrDefault(near, 0) / 2);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aSpareThatHasReadersLearnsOfEachCommitAtOnce() {
+        Replica leader = scenario.awaitLeader("oms-1");
+        distant(leader);
+        Replica far = scenario.peersOf(leader).get(1);
+
+        for (int i = 0; i < 50; i++) {
+            tradeFor(1);
+            long commitIndex = scenario.statusOf(leader).commitIndex();
+            tradeFor(3);
+            assertThat(scenario.statusOf(far).commitIndex()).isGreaterThanOrEqualTo(commitIndex);
+        }
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1"})
+    void aStallOfTheOtherBringsItInBeforeItsRestEnds(String group) {
+        Replica leader = scenario.awaitLeader(group);
+        Host near = scenario.peersOf(leader).get(0).host();
+        distant(leader);
+
+        for (int i = 0; i < 10; i++) {
+            near.disk().setStuck(true);
+            long lastIndex = scenario.statusOf(leader).lastIndex();
+            while (scenario.statusOf(leader).lastIndex() == lastIndex) {
+                tradeFor(1);
+            }
+            tradeFor(7);
+            assertThat(scenario.statusOf(leader).commitIndex()).isGreaterThan(lastIndex);
+            near.disk().setStuck(false);
+            tradeFor(200);
+        }
+        scenario.healAndAudit();
+    }
+
+    /** Puts the second follower 2 ms away, and trades until the leader has noticed. */
+    private Host distant(Replica leader) {
+        List<Replica> followers = scenario.peersOf(leader);
+        Host far = followers.get(1).host();
+        scenario.world.network().delay(leader.host(), far, World.MILLIS);
+        scenario.world.network().delay(far, leader.host(), World.MILLIS);
+        tradeFor(200);
+        return far;
+    }
+
+    private void tradeFor(int millis) {
+        for (int i = 0; i < 2 * millis; i++) {
+            scenario.exchange.traders().send(1);
+            scenario.world.runFor(World.MILLIS / 2);
+        }
+    }
+}
