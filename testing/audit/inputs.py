@@ -27,7 +27,7 @@ def matching_inputs(record, accepted):
                  if request.instrument != EVERY and record.layout.group_of(request.instrument) == group]
         sequences, unexplained = {entry.sequence for entry in named}, defaultdict(dict)
         for _, row in record.tails[stream]:
-            _, _, sequence, _, instrument, account, *_, time_ms, _ = row.split(",")
+            _, _, sequence, _, instrument, account, *_, time_ms = row.split(",")[:12]
             sequence, instrument, account = int(sequence), int(instrument), int(account)
             if instrument in PROBED:
                 inputs.append(Input(sequence, Request(account, 0, "probe", instrument), row=row))

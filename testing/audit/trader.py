@@ -142,7 +142,8 @@ class Trader(threading.Thread):
             request = request._replace(**draw.choice(draw.choice((INVALID, EXTREME))))
         if action == "amend":
             request = request._replace(buy=False)  # An amend names no side.
-        if self.deadline_ms:
+        # Matching is given deadlines only once it has sent a receipt.
+        if self.deadline_ms and len(self.answered) > RESEND_WINDOW:
             request = request._replace(deadline_ms=int(time.time() * 1000) + draw.randint(1, self.deadline_ms))
         return self._number(request)
 

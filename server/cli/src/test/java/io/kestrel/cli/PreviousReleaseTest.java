@@ -5,11 +5,20 @@ import static io.kestrel.cli.Upgrades.awaitNewestRules;
 import static io.kestrel.cli.Upgrades.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +66,7 @@ class PreviousReleaseTest {
                 assertThat(left).contains("oms-1-b", "matching-1-b", "bus-1-b", "gateway-2", "ledger-2");
                 assertThat(left).noneMatch(name -> name.endsWith("-a"));
                 local.run("add-feed").failedWith(1, "Upgrade every node first");
+                assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
 
                 // Each group starts its new rules without waiting for the others, or for gateways and ledgers.
                 for (String group : GROUPS) {
@@ -67,6 +77,8 @@ class PreviousReleaseTest {
                     awaitAgreement(local, load);
                 }
                 old.ok(local, "deposit --account 20 --asset 0 --amount 50 --id third");
+                assertThat(lateOrderAt(local, "gateway-2")).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+                assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.EXPIRED);
                 local.ok("restart gateway-2 ledger-2 ledger-3");
                 local.ok("add-feed --port " + (local.port() + 70));
                 local.ok("restart feed-1");
@@ -75,6 +87,32 @@ class PreviousReleaseTest {
             }
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,550,0");
             verify(local);
+        }
+    }
+
+    /** The answer to an order that is both unfunded and, where deadlines count, two seconds late. */
+    private static Outcome lateOrderAt(TestCluster local, String gateway) throws IOException {
+        var answer = new CompletableFuture<CompletableFuture<Trader.Answer>>();
+        TraderListener dawdler = new TraderListener() {
+            @Override
+            public void onOpen(Trader opened) {
+                answer.complete(opened.buy(1, 1_000, 1_000_000, TimeInForce.IOC));
+                new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, 2, TimeUnit.SECONDS)
+                        .join();
+            }
+        };
+        try (Cluster cluster = local.open();
+                Trader trader = Trader.connect(
+                        List.of(cluster.config().node(gateway).address()),
+                        cluster.tradeKey(20),
+                        Tls.NONE,
+                        TraderOptions.DEFAULT.withDeadlineMs(1),
+                        dawdler)) {
+            Outcome outcome =
+                    answer.join().orTimeout(60, TimeUnit.SECONDS).join().outcome();
+            assertThat(trader.openOrders().join()).isEmpty();
+            return outcome;
         }
     }
 
