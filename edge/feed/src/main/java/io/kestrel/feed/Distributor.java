@@ -38,12 +38,6 @@ public final class Distributor implements MarketData {
     /** Nothing tells of room in a socket, so those that are full are looked at this often. */
     private static final long LOOK_NS = 5_000_000;
 
-    /** A loop that gets round all who are due in less than this rests for as long again, within this period. */
-    private static final long ROUND_NS = 8_000_000;
-
-    /** Nothing may wake a loop for a few milliseconds, so it takes no shorter rest. */
-    private static final long LEAST_REST_NS = 500_000;
-
     /** Tells topics apart. */
     record Name(int instrument, Channel channel) {
         static Name of(Topic topic) {
@@ -70,8 +64,6 @@ public final class Distributor implements MarketData {
     private final AtomicLong postedBytes = new AtomicLong();
     private long nowNs;
     private long keptBytes;
-    private int leftInRound;
-    private long roundNs;
     private long gaps;
 
     /** How long the subscriber whose turn is next has waited, or recent updates if that is longer. */
@@ -95,7 +87,6 @@ public final class Distributor implements MarketData {
         this.mostKeptBytes = mostKeptBytes;
         nowNs = clockNs.getAsLong();
         delays = new Delays(nowNs);
-        roundNs = nowNs;
     }
 
     @Override
@@ -158,7 +149,7 @@ public final class Distributor implements MarketData {
             nowNs = clockNs.getAsLong();
         }
         waitNs = Math.max(delays.meanNs(nowNs), due.isEmpty() ? 0 : nowNs - due.element().queuedNs);
-        return !posts.isEmpty() || (!due.isEmpty() && nowNs - roundNs >= 0) || isLookDue();
+        return !posts.isEmpty() || !due.isEmpty() || isLookDue();
     }
 
     Topic topic(Listed listed, Channel channel) {
@@ -209,22 +200,7 @@ public final class Distributor implements MarketData {
     /** Whoever has been due for longest. */
     private @Nullable Subscriber nextDue() {
         boolean look = isLookDue() && (due.isEmpty() || full.element().queuedNs - due.element().queuedNs < 0);
-        if (look) {
-            return full.poll();
-        }
-        if (leftInRound == 0) {
-            if (due.isEmpty() || nowNs - roundNs < 0) {
-                return null;
-            }
-            leftInRound = due.size();
-            roundNs = nowNs;
-        }
-        if (--leftInRound == 0) {
-            long tookNs = nowNs - roundNs;
-            long restNs = Math.min(tookNs, ROUND_NS - tookNs);
-            roundNs = restNs < LEAST_REST_NS ? nowNs : nowNs + restNs;
-        }
-        return due.remove();
+        return look ? full.poll() : due.poll();
     }
 
     private boolean isLookDue() {
