@@ -24,15 +24,17 @@ final class FeedProcess {
     private FeedProcess() {}
 
     static void run(NodeStart start) throws IOException {
+        // No order waits for a feed, so it gives way to the nodes beside it.
+        Urgency.BACKGROUND.assumeInAllThreads();
         NodeConfig node = start.node();
         RevokedKeys revoked = start.followRevocations();
-        EventLoop reader = yieldingLoop(start, "books");
+        EventLoop reader = start.loop().sibling(node.name() + ".books");
         Market market = reader.call(() -> new Market(reader, start.config(), start.key()));
         start.watch().onGrowth(reader, market::onGrowth);
 
         FeedServer server = new FeedServer(Runtime.getRuntime().maxMemory(), OpenFiles.limit());
         for (int i = 0; i < loopCount(start.config(), node); i++) {
-            EventLoop loop = yieldingLoop(start, Integer.toString(i));
+            EventLoop loop = start.loop().sibling(node.name() + "." + i);
             Distributor distributor =
                     loop.call(() -> server.serveOn(loop, market, start.config().members("oms-1"), start.key()));
             start.probes().add(loop, distributor::measure);
@@ -58,13 +60,6 @@ final class FeedProcess {
             return desk;
         });
         start.serve(revoked);
-    }
-
-    /** No order waits for it, so it gives way to the nodes beside it. */
-    private static EventLoop yieldingLoop(NodeStart start, String name) {
-        EventLoop loop = start.loop().sibling(start.node().name() + "." + name);
-        loop.execute(Urgency.BACKGROUND::assume);
-        return loop;
     }
 
     /** Feeds share the cores of a host that they have to themselves, and otherwise a quarter of those that are spare. */

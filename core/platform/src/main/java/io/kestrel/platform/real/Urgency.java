@@ -1,5 +1,10 @@
 package io.kestrel.platform.real;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
 /**
  * What a thread asks of Linux's scheduler, which often queues a waking thread behind a running one for a whole 4 ms tick,
  * even beside idle cores. From Linux 6.12 the thread with the shorter slice goes first. None of this needs a privilege, and
@@ -18,6 +23,7 @@ public enum Urgency {
     private static final int BATCH_POLICY = 3;
     private static final int SCHED_SETATTR = 314;
     private static final int ATTR_BYTES = 48;
+    private static final int CALLING_THREAD = 0;
 
     private static volatile boolean enabled;
 
@@ -38,9 +44,20 @@ public enum Urgency {
 
     /** Applies to the calling thread, and to those that it starts. Its nice value is relative to the thread's own. */
     public void assume() {
+        assume(CALLING_THREAD);
+    }
+
+    /** The same for every thread of the process, Java's own included, so that its collector and compilers outrank none of the others. */
+    public void assumeInAllThreads() throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            threads.forEach(thread -> assume(Integer.parseInt(String.valueOf(thread.getFileName()))));
+        }
+    }
+
+    private void assume(int thread) {
         try {
             if (enabled) {
-                ask();
+                ask(thread);
             }
         } catch (LinkageError noJna) {
             // It is only a wish, and must cost no thread its work. Lifeline logs the cause.
@@ -48,9 +65,13 @@ public enum Urgency {
         }
     }
 
-    @SuppressWarnings("UnsafeFinalization") // The numbers are not handles.
     void ask() {
-        long niceness = Math.min(19, Libc.getpriority(0, 0) + nice) & 0xFFFF_FFFFL;
-        Libc.syscall(SCHED_SETATTR, 0, new long[] {policy << 32 | ATTR_BYTES, 0, niceness, sliceNs, 0, 0}, 0);
+        ask(CALLING_THREAD);
+    }
+
+    @SuppressWarnings("UnsafeFinalization") // The numbers are not handles.
+    private void ask(int thread) {
+        long niceness = Math.min(19, Libc.getpriority(0, thread) + nice) & 0xFFFF_FFFFL;
+        Libc.syscall(SCHED_SETATTR, thread, new long[] {policy << 32 | ATTR_BYTES, 0, niceness, sliceNs, 0, 0}, 0);
     }
 }
