@@ -21,6 +21,8 @@ Each page carries the stream ID that it reflects. `Book` drops changes beyond it
 include them, and holds only those that arrive while one page is awaited. The gateway sends whole quantities, so a
 WebSocket client needs no joining at all. A watch is a lease, so one `kestrel book` does not cost the venue for good.
 
+[Feeds](feeds.md) has how it is sent to many subscribers.
+
 ## Cost to matching
 
 All figures are from a shared 32-core machine at a load average of 80 to 170, so they are rough. The flow is `bench-book`'s
