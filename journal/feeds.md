@@ -95,4 +95,5 @@ those runs. That shows how much its tail varies.
 ### The conflated tail
 
 Only three of the four cores were busy while that tail was over 200 ms, so some loop was waiting for a core. At first only the loops had the lower priority, and
-Java's own collector and compiler threads outranked them ten to one. All of a feed's threads now have it. UNTESTED
+Java's own collector and compiler threads outranked them ten to one. All of a feed's threads now have it. Those threads took a third of a core in such a run.
+What the change gains was **not timed** on an idle machine. If the tail stays, try a collector without refinement threads, a warm-up for feeds, and a longer run: these began 2 s after the crowd had joined.
