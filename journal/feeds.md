@@ -81,7 +81,7 @@ The interval follows the lag with no damping, and under these loads a third or m
 
 ### Resting between rounds lost
 
-With 1,000 subscribers the loops never rest, since a round is longer than the time between updates. RESTS had a loop rest as long as its last round took,
+With 1,000 subscribers the loops never rest, since a round is longer than the time between updates. Commit 087703f4 had a loop rest as long as its last round took,
 within 8 ms. Three alternating runs on the idle machine:
 
 | | Cores | Age, p99 | Binary traders, p99 |
