@@ -4,6 +4,7 @@ import io.kestrel.client.Bus;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The ledger process: posts the record's streams, keeps its copy whole, and lets the bus trim what is safe. */
 public final class Ledger {
@@ -37,10 +39,12 @@ public final class Ledger {
     private final Peers peers;
     private final LedgerPort port;
     private final Tables mending;
+    private final Bookkeeping bookkeeping;
     private final Map<String, Posting> postings = new LinkedHashMap<>();
     private final ServerNames serverNames = new ServerNames();
     private ClusterConfig config;
     private String hazard = "";
+    private String daybookTrouble = "";
 
     /** Listens and starts posting. Call it on the loop. The bus and the nodes must be reached with a node key. */
     public Ledger(
@@ -57,10 +61,12 @@ public final class Ledger {
         leftovers = new Leftovers(config.node(name), config.id());
         peers = new Peers(platform, nodes, leftovers);
         mending = tables();
+        bookkeeping = new Bookkeeping(config.node(name), tables(), peers.source());
         port = new LedgerPort(platform, this, revocations);
         platform.network().listen(config.node(name).address(), LedgerPort.MAX_REQUEST_BYTES, port);
         onGrowth(config, bus);
         keepMending(platform.worker("mend"));
+        keepBooks(platform.worker("daybook"));
     }
 
     /**
@@ -81,7 +87,8 @@ public final class Ledger {
                 var mender = new Mender(mending, peers.source(), stream);
                 var posting = new Posting(platform, stream, mender, new TrimRelease(bus, stream, name));
                 postings.put(stream, posting);
-                keepPosting(posting, platform.worker(stream), new Poster(tables(), bus, peers.source(), stream));
+                var poster = new Poster(tables(), bus, peers.source(), stream, bookkeeping.follow(stream));
+                keepPosting(posting, platform.worker(stream), poster);
                 keepReleasing(posting, platform.worker("release-" + stream));
             }
         }
@@ -99,9 +106,7 @@ public final class Ledger {
             }
             posting.notices().forEach(notice -> notices.add(stream + ": " + notice));
         });
-        if (!hazard.isEmpty()) {
-            notices.add(hazard);
-        }
+        Stream.of(hazard, daybookTrouble).filter(notice -> !notice.isEmpty()).forEach(notices::add);
         if (!notices.isEmpty()) {
             troubles.add(NOTICE + String.join("; ", notices));
         }
@@ -142,6 +147,11 @@ public final class Ledger {
         return leftovers;
     }
 
+    /** None while it is catching up, when another ledger's leaves a reader less to replay. */
+    Optional<Daybook> daybook() {
+        return postings.values().stream().anyMatch(Posting::isBehind) ? Optional.empty() : Optional.of(bookkeeping);
+    }
+
     List<String> streams() {
         return Ledgers.streams(config);
     }
@@ -178,6 +188,17 @@ public final class Ledger {
                     all.forEach(posting -> posting.onIncident(posting.mender.takeIncident()));
                     keepMending(worker);
                 });
+    }
+
+    private void keepBooks(Worker worker) {
+        int omsGroups = config.groups("oms");
+        worker.call(() -> bookkeeping.step(omsGroups), trouble -> {
+            if (!trouble.isEmpty() && !trouble.equals(daybookTrouble)) {
+                platform.log(trouble);
+            }
+            daybookTrouble = trouble;
+            keepBooks(worker);
+        });
     }
 
     private void keepReleasing(Posting posting, Worker worker) {

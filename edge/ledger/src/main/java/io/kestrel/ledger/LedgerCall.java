@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
@@ -19,4 +20,8 @@ sealed interface LedgerCall {
     /** Answered with {@link Holdings}. */
     @Tag(3)
     record GetHoldings() implements LedgerCall {}
+
+    /** A ledger of 0.4.0 closes the link. */
+    @Tag(4)
+    record AskDaybook(int omsGroup, Daybook.Question question) implements LedgerCall {}
 }

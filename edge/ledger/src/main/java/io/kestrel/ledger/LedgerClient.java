@@ -2,12 +2,13 @@ package io.kestrel.ledger;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
+import io.kestrel.ledger.statement.Daybook;
 import java.time.Duration;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /** Asks one running ledger, from any thread. Needs a read, admin or node key. */
-public final class LedgerClient implements RecordSource {
+public final class LedgerClient implements RecordSource, Daybook {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeClient node;
@@ -23,6 +24,11 @@ public final class LedgerClient implements RecordSource {
             throw new KestrelException("the block of " + stream + " after ID " + afterId + " was damaged on its way");
         }
         return piece;
+    }
+
+    @Override
+    public DirectBuffer ask(int omsGroup, Question question) {
+        return ask(new LedgerCall.AskDaybook(omsGroup, question), READ_TIMEOUT);
     }
 
     /** Has the ledger read all its rows of a stream. */

@@ -1,6 +1,7 @@
 package io.kestrel.ledger;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -154,11 +156,23 @@ final class LedgerPort implements Link.Listener {
                         Piece.CODEC.encode(ledger.leftovers().orBetter(piece, read.stream(), afterId)),
                         piece instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.DAMAGED);
             });
+        } else if (query instanceof LedgerCall.AskDaybook ask) {
+            Optional<Daybook> daybook = ledger.daybook();
+            reads.take(link, call, "changes-" + ask.omsGroup(), tables -> answer(daybook, ask));
         } else if (query instanceof LedgerCall.GetHoldings) {
             send(link, new NodeMessage.Reply(call, Holdings.CODEC.encode(ledger.holdings())));
         } else {
             throw new NoOtherCase(query);
         }
+    }
+
+    private static Answer answer(Optional<Daybook> daybook, LedgerCall.AskDaybook ask) {
+        DirectBuffer body = daybook.orElseThrow(() -> new KestrelException("the ledger is catching up"))
+                .ask(ask.omsGroup(), ask.question());
+        if (body.capacity() > Link.MAX_FRAME_BYTES - MAX_REQUEST_BYTES) {
+            throw new KestrelException("the daybook's answer does not fit in a frame");
+        }
+        return new Answer(body, false);
     }
 
     private static void send(Link link, NodeMessage message) {

@@ -46,6 +46,7 @@ final class Poster implements AutoCloseable {
     private final Bus bus;
     private final RecordSource peers;
     private final String stream;
+    private final RecentBlocks recent;
     private final List<Block> batch = new ArrayList<>();
     private @Nullable StreamReader reader;
     private Position cursor = Position.START;
@@ -60,6 +61,11 @@ final class Poster implements AutoCloseable {
     private String incident = "";
 
     Poster(Tables tables, Bus bus, RecordSource peers, String stream) {
+        this(tables, bus, peers, stream, new RecentBlocks());
+    }
+
+    Poster(Tables tables, Bus bus, RecordSource peers, String stream, RecentBlocks recent) {
+        this.recent = recent;
         this.tables = tables;
         this.bus = bus;
         this.peers = peers;
@@ -105,6 +111,7 @@ final class Poster implements AutoCloseable {
 
     private void readCursor() throws SQLException {
         Position stored = tables.in(stream, PostedStream::cursor);
+        recent.onCursor(stored);
         if (stored.id() < cursor.id()) {
             incident = "the database went back from ID " + cursor.id() + " to " + stored.id();
         }
@@ -216,6 +223,7 @@ final class Poster implements AutoCloseable {
         }
         if (tables.in(stream, posted -> posted.post(batch))) {
             cursor = batch.get(batch.size() - 1).last();
+            recent.onPosted(batch);
         } else {
             closeReader();
         }

@@ -59,7 +59,12 @@ final class Posting {
         if (owed.isEmpty()) {
             return "asking the other ledgers what they hold";
         }
-        return cursor().id() < owedId() ? "catching up with the other ledgers, to ID " + owedId() : releaseTrouble;
+        return isBehind() ? "catching up with the other ledgers, to ID " + owedId() : releaseTrouble;
+    }
+
+    /** Whether other ledgers are known to be further. */
+    boolean isBehind() {
+        return cursor().id() < owedId();
     }
 
     long owedId() {

@@ -2,20 +2,36 @@ package io.kestrel.ledger;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.statement.Daybook;
+import io.kestrel.ledger.statement.Shelf;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
 
 /** Reads a ledger's database without the ledger, which may be stopped. For one thread. */
-public final class StoredRecord implements RecordSource, AutoCloseable {
+public final class StoredRecord implements RecordSource, Daybook, AutoCloseable {
     private final String name;
     private final Database database;
     private final Tables tables;
     private final Leftovers leftovers;
+    private final List<Path> folders;
+    private final Map<Integer, Shelf> shelves = new HashMap<>();
 
     public StoredRecord(NodeConfig ledger, String cluster) {
         name = ledger.name();
         database = Database.of(ledger);
         tables = new Tables(database, cluster);
         leftovers = new Leftovers(ledger, cluster);
+        folders = Bookkeeping.foldersOf(ledger);
+    }
+
+    @Override
+    public DirectBuffer ask(int omsGroup, Question question) {
+        return shelves.computeIfAbsent(omsGroup, group -> Shelf.stored(folders, group))
+                .answer(question);
     }
 
     @Override

@@ -58,6 +58,7 @@ final class LedgerCommands {
                 String shortfall = new DailyStatement(day, zone, Instant.now(), line -> print(line, out))
                         .write(
                                 record,
+                                record.daybooks(),
                                 cluster.config().groups("oms"),
                                 account == null ? DailyStatement.EVERY_ACCOUNT : account,
                                 new DayCloser(cluster, record));

@@ -8,6 +8,7 @@ import io.kestrel.ledger.Ledgers;
 import io.kestrel.ledger.Piece;
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.ledger.StoredRecord;
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.protocol.Position;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
     private static final Duration START = Duration.ofSeconds(30);
 
     private final List<StoredRecord> stored = new ArrayList<>();
+    private final List<Daybook> daybooks = new ArrayList<>();
     private final Copies copies;
 
     /** Reads from any ledger that answers, and from the databases of this machine's stopped ones. */
@@ -31,11 +33,18 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
             if (isStoppedHere(cluster, ledger)) {
                 stored.add(new StoredRecord(ledger, cluster.config().id()));
             } else {
-                sources.add(new LedgerClient(cluster.node(ledger.name())));
+                var client = new LedgerClient(cluster.node(ledger.name()));
+                sources.add(client);
+                daybooks.add(client);
             }
         }
         sources.addAll(stored);
+        daybooks.addAll(stored);
         copies = new Copies(sources);
+    }
+
+    public List<Daybook> daybooks() {
+        return daybooks;
     }
 
     /** Where one ledger's copy of a stream ends. Throws a {@link KestrelException} if it cannot be read. */

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Trade;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,10 +28,30 @@ final class Accounts {
 
     private boolean namesKept;
 
+    /** The assets, and the instruments that are no longer as they were first listed. */
+    record Names(List<Asset> assets, List<Change.Listed> listings) {
+        static final Names NONE = new Names(List.of(), List.of());
+    }
+
     Accounts(Period period, Consumer<Entry> entries) {
         this.period = period;
         this.entries = entries;
         listings = new PeriodListings(period);
+    }
+
+    Accounts(Period period, Consumer<Entry> entries, Names names) {
+        this(period, entries);
+        names.assets.forEach(asset -> assets.put(asset.id(), asset));
+        names.listings.forEach(listings::add);
+    }
+
+    Names names() {
+        return new Names(List.copyOf(assets.values()), listings.changed());
+    }
+
+    /** Enters its balances, in place of the entries that have been skipped. */
+    void enterBalances() {
+        balances.holdings().distinct().forEach(holding -> correct(this, holding, balances.get(holding)));
     }
 
     Asset asset(int id) {

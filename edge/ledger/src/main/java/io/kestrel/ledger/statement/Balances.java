@@ -1,9 +1,16 @@
 package io.kestrel.ledger.statement;
 
+import io.kestrel.ledger.files.Section;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Varints;
+import io.kestrel.protocol.Writer;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Exact sums of units, by holding. An absent one is zero. */
@@ -14,13 +21,86 @@ final class Balances {
     /** How many times 2^64 must be added to those. It is empty while the supply caps are sound. */
     private final Long2LongHashMap wraps = new Long2LongHashMap(0);
 
+    /** One holding's sum, as it is stored and sent. */
+    static final class Sum {
+        private final Writer bytes = new Writer();
+        private long low;
+        private long times;
+
+        Sum set(long newLow, long newTimes) {
+            low = newLow;
+            times = newTimes;
+            return this;
+        }
+
+        Sum add(Reader stored) {
+            long units = Varints.unzigzag(stored.varint());
+            times += Varints.unzigzag(stored.varint()) + carry(low, units);
+            low += units;
+            return this;
+        }
+
+        boolean isZero() {
+            return low == 0 && times == 0;
+        }
+
+        /** Valid until the next call. */
+        DirectBuffer encode() {
+            return bytes.clear()
+                    .varint(Varints.zigzag(low))
+                    .varint(Varints.zigzag(times))
+                    .view();
+        }
+    }
+
     void add(long holding, long units) {
         long before = wrapped.get(holding);
-        long sum = before + units;
-        set(wrapped, holding, sum);
-        if ((sum < before) != (units < 0)) {
-            set(wraps, holding, wraps.get(holding) + Long.signum(units));
+        set(wrapped, holding, before + units);
+        if (carry(before, units) != 0) {
+            set(wraps, holding, wraps.get(holding) + carry(before, units));
         }
+    }
+
+    /** Takes rows, each a holding and its {@link Sum}, of holdings that it does not have. Returns the last holding. */
+    long addRows(DirectBuffer rows) {
+        var sum = new Sum();
+        long holding = 0;
+        for (Reader in = new Reader().wrap(rows); in.remaining() > 0; ) {
+            holding = in.varint();
+            sum.set(0, 0).add(in);
+            set(wrapped, holding, sum.low);
+            set(wraps, holding, sum.times);
+        }
+        return holding;
+    }
+
+    Section write(Section.Builder section) throws IOException {
+        long[] holdings = new long[size()];
+        int count = 0;
+        for (Long2LongHashMap map : List.of(wrapped, wraps)) {
+            for (var keys = map.keySet().iterator(); keys.hasNext(); ) {
+                holdings[count++] = keys.nextValue();
+            }
+        }
+        var sum = new Sum();
+        long last = -1;
+        for (long holding : RadixSort.sorted(holdings, 0)) {
+            if (holding != last) {
+                section.add(holding, sum.set(wrapped.get(holding), wraps.get(holding)).encode());
+            }
+            last = holding;
+        }
+        return section.finish();
+    }
+
+    /** As many as {@link #holdings} gives. */
+    int size() {
+        return wrapped.size() + wraps.size();
+    }
+
+    void clear() {
+        wrapped.clear();
+        wraps.clear();
     }
 
     void addUnsigned(long holding, long units) {
@@ -50,6 +130,10 @@ final class Balances {
         return Stream.concat(holdings(), other.holdings())
                 .filter(holding -> !get(holding).equals(other.get(holding)))
                 .collect(Collectors.toSet());
+    }
+
+    private static int carry(long before, long units) {
+        return (before + units < before) != (units < 0) ? Long.signum(units) : 0;
     }
 
     private static void set(Long2LongHashMap map, long holding, long value) {

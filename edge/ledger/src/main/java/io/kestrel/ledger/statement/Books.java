@@ -6,7 +6,9 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.RecordSource;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,23 +30,60 @@ public final class Books {
         void visit(int account, int asset, long units);
     }
 
+    private record Opening(long differences, boolean followsFillableGap) {}
+
     private Books() {}
 
     /** Throws a {@link KestrelException} if the record lacks something that the present balances depend on. */
     public static Books read(RecordSource ledgers, int omsGroups) {
-        var record = new FixedRecord(ledgers);
-        var books = new Books();
-        List<Outline> outlines = Outline.read(record, omsGroups);
-        for (Outline outline : outlines) {
-            var replay = new Replay(record, outlines, outline, books.correctionsOf(outline.group));
-            replay.run();
-            Replay.Lack lack = replay.lack();
-            if (lack != null) {
-                throw new KestrelException(lack.text());
-            }
-            books.groups.add(requireNonNull(replay.accounts()).balances.wrapped);
+        return read(ledgers, List.of(), omsGroups);
+    }
+
+    /** The same, from the last balances that one of the daybooks has. */
+    public static Books read(RecordSource ledgers, List<Daybook> daybooks, int omsGroups) {
+        return Reading.withAny(ledgers, daybooks, omsGroups, readings -> {
+            Reading reading = readings.get();
+            var books = new Books();
+            reading.outlines.forEach(outline -> books.add(reading, outline));
+            return books;
+        });
+    }
+
+    private void add(Reading reading, Outline outline) {
+        Map<Period, Opening> openings = new HashMap<>();
+        Replay replay = replay(reading, outline, openings, null);
+        Replay.Lack lack = replay.lack();
+        if (lack != null) {
+            throw new KestrelException(lack.text());
         }
-        return books;
+        groups.add(requireNonNull(replay.accounts()).balances.wrapped);
+        for (Period period : outline.periods) {
+            if (period.kind != Entry.Kind.BROUGHT_FORWARD && period.opened) {
+                if (!openings.containsKey(period)) {
+                    replay(reading, outline, openings, period);
+                }
+                note(outline.group, period, requireNonNull(openings.get(period)));
+            }
+        }
+    }
+
+    /** Through one period's opening, or to the end. */
+    private static Replay replay(
+            Reading reading, Outline outline, Map<Period, Opening> openings, @Nullable Period last) {
+        Replay replay = reading.replayOf(outline, new Replay.Visitor() {
+            @Override
+            public void onOpening(Period period, long differences, Replay.@Nullable Lack gap) {
+                openings.put(period, new Opening(differences, gap != null && gap.fillable()));
+            }
+
+            @Override
+            public boolean hasEnough() {
+                return openings.containsKey(last);
+            }
+        });
+        int periods = last == null ? Integer.MAX_VALUE : outline.periods.indexOf(last);
+        reading.run(replay, DailyStatement.EVERY_ACCOUNT, Long.MAX_VALUE, periods);
+        return replay;
     }
 
     /** Visits the holdings that are not zero. */
@@ -67,20 +106,12 @@ public final class Books {
         return losses;
     }
 
-    private Replay.Visitor correctionsOf(int group) {
-        return new Replay.Visitor() {
-            @Override
-            public void onOpening(Period period, long differences, Replay.@Nullable Lack gap) {
-                if (period.lacksPast && gap != null && gap.fillable()) {
-                    losses.add(
-                            "all that oms-" + group + " applied before " + Instant.ofEpochMilli(period.start.timeMs()));
-                }
-                if (period.kind != Entry.Kind.BROUGHT_FORWARD) {
-                    String cause = period.kind == Entry.Kind.RESTORE ? "restore" : "forced admission";
-                    corrections.add(
-                            new Correction(group, Instant.ofEpochMilli(period.start.timeMs()), cause, differences));
-                }
-            }
-        };
+    private void note(int group, Period period, Opening opening) {
+        Instant time = Instant.ofEpochMilli(period.start.timeMs());
+        if (period.lacksPast && opening.followsFillableGap) {
+            losses.add("all that oms-" + group + " applied before " + time);
+        }
+        String cause = period.kind == Entry.Kind.RESTORE ? "restore" : "forced admission";
+        corrections.add(new Correction(group, time, cause, opening.differences));
     }
 }

@@ -12,6 +12,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A day of each holding: its opening balance, its entries and its closing balance. */
@@ -64,30 +65,39 @@ public final class DailyStatement {
         return write(record, omsGroups, account, () -> "order management was not asked to close it");
     }
 
+    /** With no daybook. */
+    public String write(RecordSource ledgers, int omsGroups, int account, Closer closer) {
+        return write(ledgers, List.of(), omsGroups, account, closer);
+    }
+
     /**
-     * Gives the lines by account and asset, in the order in which they were applied, once the whole record has been read.
+     * Gives the lines by account and asset, in the order in which they were applied, once all of them have been read.
      * The groups first write a closing, if the day needs one. Throws a {@link KestrelException}, having given no line, unless
      * the record then proves a finished day complete, or another day's opening.
      *
      * @return why a day that is not over stops short of what has been posted, or empty
      */
-    public String write(RecordSource ledgers, int omsGroups, int account, Closer closer) {
-        var record = new FixedRecord(ledgers);
-        List<Outline> outlines = Outline.read(record, omsGroups);
-        List<Outline> first = outlines;
-        boolean close = day.isFinished() && !outlines.stream().allMatch(group -> group.isClosedThrough(day.endMs()));
+    public String write(RecordSource ledgers, List<Daybook> daybooks, int omsGroups, int account, Closer closer) {
+        boolean wholeMinutes = day.startMs() % Draft.MINUTE_MS == 0 && day.endMs() % Draft.MINUTE_MS == 0;
+        return Reading.withAny(
+                ledgers, wholeMinutes ? daybooks : List.of(), omsGroups, readings -> write(readings, account, closer));
+    }
+
+    private String write(Supplier<Reading> readings, int account, Closer closer) {
+        Reading reading = readings.get();
+        List<Outline> first = reading.outlines;
+        boolean close = day.isFinished() && !first.stream().allMatch(group -> group.isClosedThrough(day.endMs()));
         for (int closings = 0; ; close = true) {
             String refusal = "";
             if (close) {
                 closings++;
                 refusal = closer.close();
-                record = new FixedRecord(ledgers);
-                outlines = Outline.read(record, omsGroups);
+                reading = readings.get();
             }
             boolean last = !refusal.isEmpty() || closings == MOST_CLOSINGS;
             // A group that has closed in the same second does not do so again.
-            boolean fresh = outlines.stream().allMatch(group -> group.hasClosedSince(first.get(group.group - 1)));
-            Attempt attempt = writeUnlessInDoubt(record, outlines, account, last || fresh);
+            boolean fresh = reading.outlines.stream().allMatch(group -> group.hasClosedSince(first.get(group.group - 1)));
+            Attempt attempt = writeUnlessInDoubt(reading, account, last || fresh);
             String cause = attempt.doubt + (refusal.isEmpty() ? "" : "; " + refusal);
             if (attempt.written) {
                 return attempt.doubt.isEmpty() ? "" : cause;
@@ -100,21 +110,22 @@ public final class DailyStatement {
 
     private record Attempt(boolean written, String doubt) {}
 
-    private Attempt writeUnlessInDoubt(RecordSource record, List<Outline> outlines, int account, boolean mayStopShort) {
+    private Attempt writeUnlessInDoubt(Reading reading, int account, boolean mayStopShort) {
+        List<Outline> outlines = reading.outlines;
         var openings = new Balances();
         try (SortedEntries entries = new SortedEntries()) {
             Consumer<Entry> earlier = only(account, entry -> openings.add(entry.holding(), entry.units()));
-            List<Replay> takers = day.isFinished() || outlines.size() == 1 ? List.of() : replays(record, outlines);
+            List<Replay> takers = outlines.size() == 1 ? List.of() : reading.ends();
             List<GroupDay> groups = outlines.stream()
                     .map(group -> new GroupDay(
-                            record, outlines, group, day, without(group, takers), earlier, only(account, entries::add)))
+                            reading, group, day, without(group, takers), earlier, only(account, entries::add)))
                     .toList();
-            groups.forEach(GroupDay::read);
+            groups.forEach(group -> group.read(account));
             if (groups.stream().noneMatch(GroupDay::hasBegun)) {
                 throw new IllegalArgumentException("the ledger has no balances from before " + firstOpening(outlines));
             }
             for (GroupDay group : groups) {
-                String doubt = group.doubt(groups);
+                String doubt = group.doubt();
                 if (!doubt.isEmpty()) {
                     return new Attempt(false, doubt);
                 }
@@ -135,14 +146,6 @@ public final class DailyStatement {
         } catch (SQLException e) {
             throw SortedEntries.failure(e);
         }
-    }
-
-    private static List<Replay> replays(RecordSource record, List<Outline> outlines) {
-        List<Replay> replays = outlines.stream()
-                .map(group -> new Replay(record, outlines, group, new Replay.Visitor() {}))
-                .toList();
-        replays.forEach(Replay::run);
-        return replays;
     }
 
     private static List<Replay> without(Outline group, List<Replay> replays) {

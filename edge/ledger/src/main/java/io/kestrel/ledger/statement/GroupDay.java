@@ -1,9 +1,7 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.ledger.RecordSource;
 import io.kestrel.protocol.Change;
-import io.kestrel.protocol.Generations;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A day that is not over stops where the record no longer proves that nothing is missing before an entry.
  */
 final class GroupDay implements Replay.Visitor {
-    /** How far ahead of a closing, or of the reader's clock, a time may be and still be right. */
-    private static final long SKEW_MS = 600_000;
-
+    private final Reading reading;
     private final Outline outline;
     private final Replay replay;
     private final Day day;
@@ -29,7 +25,6 @@ final class GroupDay implements Replay.Visitor {
     private final Consumer<Entry> earlier;
     private final Consumer<Entry> entries;
 
-    private int closings;
     private boolean dated;
     private boolean started;
     private boolean ended;
@@ -57,26 +52,26 @@ final class GroupDay implements Replay.Visitor {
         }
     }
 
-    /** {@code takers} are the other groups' replays, run to their ends. Only a day that is not over needs them. */
+    /** {@code takers} are the other groups' replays, run to their ends. */
     GroupDay(
-            RecordSource record,
-            List<Outline> groups,
+            Reading reading,
             Outline outline,
             Day day,
             List<Replay> takers,
             Consumer<Entry> earlier,
             Consumer<Entry> entries) {
+        this.reading = reading;
         this.outline = outline;
         this.day = day;
         this.takers = takers;
         this.earlier = earlier;
         this.entries = entries;
-        replay = new Replay(record, groups, outline, this);
+        replay = reading.replayOf(outline, this);
     }
 
     /** Throws a {@link KestrelException} if the record lacks something that the day's balances depend on. */
-    void read() {
-        replay.run();
+    void read(int account) {
+        reading.run(replay, account, day.startMs, Integer.MAX_VALUE);
         if (!ended) {
             takeStock();
         }
@@ -95,8 +90,8 @@ final class GroupDay implements Replay.Visitor {
         return !day.isFinished() && (leftOut || futureMs != 0);
     }
 
-    /** Why a later reading might give another day, or empty. All groups must have been read. */
-    String doubt(List<GroupDay> groups) {
+    /** Why a later reading might give another day, or empty. */
+    String doubt() {
         if (futureMs != 0 && (day.isFinished() || futureIsClosed || !opened)) {
             return "oms-" + outline.group + " has an entry dated " + Instant.ofEpochMilli(futureMs)
                     + ", which is after this machine's time";
@@ -107,10 +102,10 @@ final class GroupDay implements Replay.Visitor {
         if (lastResults == null) {
             return unposted(day.endMs);
         }
-        for (GroupDay takers : groups) {
+        for (Replay other : takers) {
             for (var last : lastResults.entrySet()) {
-                if (!takers.equals(this) && !takers.replay.hasPassed(last.getKey(), last.getValue())) {
-                    return "no ledger that could be read has posted the trades of oms-" + takers.outline.group
+                if (!other.hasPassed(last.getKey(), last.getValue())) {
+                    return "no ledger that could be read has posted the trades of oms-" + other.group()
                             + " through ID " + last.getValue() + " of results-" + last.getKey();
                 }
             }
@@ -126,15 +121,15 @@ final class GroupDay implements Replay.Visitor {
 
     @Override
     public void onTime(long timeMs) {
-        boolean closed = closings < outline.closingsMs.size();
-        if (ended || (closed && timeMs > outline.closingsMs.getLong(closings) + SKEW_MS)) {
+        boolean closed = replay.closings() < outline.closingsMs.size();
+        if (ended || timeMs > outline.latestRightMs(replay.closings())) {
             return;
         }
         started |= timeMs >= day.startMs;
         ended = timeMs >= day.endMs;
         dated |= !ended;
         if (ended) {
-            futureMs = timeMs > day.nowMs + (closed ? SKEW_MS : 0) ? timeMs : 0;
+            futureMs = timeMs > day.nowMs + (closed ? Outline.SKEW_MS : 0) ? timeMs : 0;
             futureIsClosed = closed;
             takeStock();
         }
@@ -143,8 +138,20 @@ final class GroupDay implements Replay.Visitor {
     @Override
     public void onResult(int matchingGroup, long resultId) {
         for (Replay other : takers) {
-            stopped |= resultId != 0 && !Generations.isStart(resultId) && !other.hasPassed(matchingGroup, resultId);
+            stopped |= !day.isFinished() && Replay.isResult(resultId) && !other.hasPassed(matchingGroup, resultId);
         }
+    }
+
+    @Override
+    public void onSkip(Accounts skipped) {
+        dated = true;
+        skipped.enterBalances();
+    }
+
+    /** The first opening must have ended too, since it may show that the day lacks the whole group. */
+    @Override
+    public boolean hasEnough() {
+        return lastResults != null && replay.accounts() != null;
     }
 
     @Override
@@ -163,9 +170,6 @@ final class GroupDay implements Replay.Visitor {
     @Override
     public void onChange(Change change) {
         opened |= started && !stopped && futureMs == 0;
-        if (change.marks().contains(new Change.Closed())) {
-            closings++;
-        }
         if (ended && lastResults == null && replay.hasPlacedAll(change)) {
             lastResults = replay.settled();
         }

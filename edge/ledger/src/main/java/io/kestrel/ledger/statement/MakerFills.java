@@ -16,28 +16,50 @@ import org.jspecify.annotations.Nullable;
 final class MakerFills {
     final int matchingGroup;
 
+    private final RecordSource record;
     private final Outline makers;
+    private final List<Source> all = new ArrayList<>();
+
+    /** Those that have a head, in the order of its result. */
     private final List<Source> sources = new ArrayList<>();
+
     private final Messages ownTrades;
     private final Trade ownTrade = new Trade();
 
-    private record Source(Messages trades, long lastId, Trade head) {}
+    private static final class Source {
+        final Outline takers;
+        final Messages trades;
+        final Trade head = new Trade();
 
-    private MakerFills(RecordSource record, List<Outline> groups, Outline makers, int matchingGroup) {
-        this.matchingGroup = matchingGroup;
-        this.makers = makers;
-        ownTrades = new Messages(record, Streams.trades(makers.group), gap -> {});
-        for (Outline takers : groups) {
-            if (takers.group != makers.group) {
-                // The taker's own replay answers for its gaps.
-                var trades = new Messages(record, Streams.trades(takers.group), gap -> {});
-                keepIfMore(new Source(trades, takers.lastTradeId, new Trade()));
-            }
+        /** Of the last trade of this matching group that has been read. */
+        long resultId;
+
+        /** See {@link Place.Taken}. */
+        long takenId;
+
+        /** The taker's own replay answers for its gaps. */
+        Source(RecordSource record, Outline takers, long afterId) {
+            this.takers = takers;
+            trades = new Messages(record, Streams.trades(takers.group), afterId);
+            takenId = afterId;
         }
     }
 
+    private MakerFills(RecordSource record, List<Outline> groups, Outline makers, int matchingGroup, Place from) {
+        this.record = record;
+        this.matchingGroup = matchingGroup;
+        this.makers = makers;
+        ownTrades = new Messages(record, Streams.trades(makers.group), from.tradeId());
+        for (Outline takers : groups) {
+            if (takers.group != makers.group) {
+                all.add(new Source(record, takers, from.takenThrough(matchingGroup, takers.group)));
+            }
+        }
+        all.forEach(this::keepIfMore);
+    }
+
     /** One for each matching group in which a group has listed an instrument. */
-    static List<MakerFills> of(RecordSource record, List<Outline> groups, Outline makers) {
+    static List<MakerFills> of(RecordSource record, List<Outline> groups, Outline makers, Place from) {
         return groups.size() == 1
                 ? List.of()
                 : makers.periods.stream()
@@ -45,8 +67,37 @@ final class MakerFills {
                         .map(listed -> listed.instrument().matchingGroup())
                         .distinct()
                         .sorted()
-                        .map(matchingGroup -> new MakerFills(record, groups, makers, matchingGroup))
+                        .map(matchingGroup -> new MakerFills(record, groups, makers, matchingGroup, from))
                         .toList();
+    }
+
+    /** Whether no fill up to this result can still be posted. Ask when none before it is left. */
+    boolean isCompleteThrough(long resultId) {
+        for (Source source : all) {
+            if (source.resultId < resultId && !source.takers.hasPassed(matchingGroup, resultId, source.trades.id())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Where to go on from, when the makers have passed this result. It is not simply before each head: a trade that was passed
+     * over as another group's may be of an account whose first deposit has yet to be posted.
+     */
+    List<Place.Taken> taken(long settledId) {
+        var trade = new Trade();
+        for (Source source : all) {
+            long lastId = source.trades.id() - (sources.contains(source) ? 1 : 0);
+            var behind = new Messages(record, Streams.trades(source.takers.group), source.takenId);
+            while (behind.next(lastId)
+                    && (trade.read(behind.message).matchingGroup != matchingGroup || trade.resultId <= settledId)) {
+                source.takenId = behind.id();
+            }
+        }
+        return all.stream()
+                .map(source -> new Place.Taken(matchingGroup, source.takers.group, source.takenId))
+                .toList();
     }
 
     /** The next one, which is valid until {@link #remove}. */
@@ -66,19 +117,23 @@ final class MakerFills {
         return fill.resultId < ownTrade.resultId;
     }
 
-    void remove() {
-        keepIfMore(sources.remove(0));
+    /** A fill of which the makers hold no side may be met again after {@link #taken}, which does no harm. */
+    void remove(boolean held) {
+        Source source = sources.remove(0);
+        source.takenId = held ? source.trades.id() : source.takenId;
+        keepIfMore(source);
     }
 
     void dropWhile(Predicate<Trade> past) {
         while (!sources.isEmpty() && past.test(sources.get(0).head)) {
-            remove();
+            remove(true);
         }
     }
 
     private void keepIfMore(Source source) {
-        while (source.trades.next(source.lastId)) {
+        while (source.trades.next(source.takers.lastTradeId)) {
             Trade trade = source.head.read(source.trades.message);
+            source.resultId = trade.matchingGroup == matchingGroup ? trade.resultId : source.resultId;
             if (trade.matchingGroup == matchingGroup && (makers.knows(trade.buyer) || makers.knows(trade.seller))) {
                 int place = 0;
                 while (place < sources.size() && sources.get(place).head.resultId < trade.resultId) {

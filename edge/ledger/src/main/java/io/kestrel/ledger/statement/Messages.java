@@ -7,7 +7,7 @@ import io.kestrel.protocol.Writer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one stream of the record from its start, a message at a time. */
+/** Reads one stream of the record from an ID on, a message at a time. */
 final class Messages {
     /** The one that {@link #next} has reached. */
     final Reader message = new Reader();
@@ -20,10 +20,15 @@ final class Messages {
     private long id;
 
     /** {@code gaps} hears of a gap in each call that passes over some of it. */
-    Messages(RecordSource record, String stream, Consumer<Piece.Missing> gaps) {
+    Messages(RecordSource record, String stream, long afterId, Consumer<Piece.Missing> gaps) {
+        id = afterId;
         this.record = record;
         this.stream = stream;
         this.gaps = gaps;
+    }
+
+    Messages(RecordSource record, String stream, long afterId) {
+        this(record, stream, afterId, gap -> {});
     }
 
     /** The last ID that has been read or passed over. */

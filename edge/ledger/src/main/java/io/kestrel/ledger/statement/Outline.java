@@ -2,15 +2,20 @@ package io.kestrel.ledger.statement;
 
 import io.kestrel.ledger.RecordSource;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /** A first reading of one group's changes, for what a {@link Replay} must know ahead. It also fixes where that ends. */
 final class Outline {
+    /** How far ahead of a closing, or of the reader's clock, a time may be and still be right. */
+    static final long SKEW_MS = 600_000;
+
     final int group;
     final List<Period> periods = new ArrayList<>();
 
@@ -20,20 +25,69 @@ final class Outline {
     long lastChangeId;
     long lastTradeId;
 
+    /** The highest that any change names. */
+    private long namedTradeId;
+
     private Long2LongHashMap settled = new Long2LongHashMap(0);
 
-    private Outline(int group, long lastTradeId) {
-        this.group = group;
-        this.lastTradeId = lastTradeId;
+    private record Stored(
+            long lastChangeId,
+            long namedTradeId,
+            List<Change.SettledThrough> settled,
+            List<Long> closingsMs,
+            List<Period.Stored> periods) {
+        static final Codec<Stored> CODEC = Codec.of(Stored.class);
     }
 
-    static List<Outline> read(RecordSource record, int omsGroups) {
-        // Trading may go on, so the trades end first: the listings and deposits that they need came before them.
-        List<Outline> outlines = IntStream.rangeClosed(1, omsGroups)
-                .mapToObj(group -> new Outline(group, record.lastId(Streams.trades(group))))
-                .toList();
-        outlines.forEach(outline -> outline.readChanges(record));
-        return outlines;
+    Outline(int group) {
+        this.group = group;
+    }
+
+    static Outline decode(int group, DirectBuffer bytes) {
+        Stored stored = Stored.CODEC.decode(Deflated.expand(bytes));
+        var outline = new Outline(group);
+        outline.lastChangeId = stored.lastChangeId;
+        outline.namedTradeId = stored.namedTradeId;
+        outline.settled = Place.mapOf(stored.settled);
+        outline.closingsMs.addAll(stored.closingsMs);
+        stored.periods.forEach(period -> outline.periods.add(new Period(group, period)));
+        return outline;
+    }
+
+    DirectBuffer encode() {
+        return Deflated.compress(Stored.CODEC.encode(new Stored(
+                lastChangeId,
+                namedTradeId,
+                Place.listOf(settled),
+                closingsMs,
+                periods.stream().map(Period::stored).toList())));
+    }
+
+    /**
+     * Reads on, by so many changes at most. Trading may go on, so {@code postedTradeId} must be from before: the listings and
+     * deposits that trades need came before them.
+     *
+     * @return the lowest trade that any of those changes follows, or the highest number if there were none
+     */
+    long extend(RecordSource record, long postedTradeId, long mostChanges) {
+        long lowestTradeId = Long.MAX_VALUE;
+        var changes = new Messages(record, Streams.changes(group), lastChangeId);
+        for (long count = 0; count < mostChanges && changes.next(Long.MAX_VALUE); count++) {
+            Change change = Change.CODEC.read(changes.message);
+            lowestTradeId = Math.min(lowestTradeId, change.afterTradeId());
+            note(changes.id(), change);
+        }
+        lastTradeId = Math.max(postedTradeId, namedTradeId);
+        return lowestTradeId;
+    }
+
+    /** Whether the changes say that the group has passed a result, with no trade beyond this ID before it. */
+    boolean hasPassed(int matchingGroup, long resultId, long tradeId) {
+        Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
+        return last != null
+                && tradeId >= namedTradeId
+                && (resultId <= Math.max(settled.get(matchingGroup), last.included.get(matchingGroup))
+                        || Generations.of(resultId) < last.generation);
     }
 
     boolean knows(int account) {
@@ -53,26 +107,24 @@ final class Outline {
         return closingsMs.size() > earlier.closingsMs.size();
     }
 
-    private void readChanges(RecordSource record) {
-        for (var changes = new Messages(record, Streams.changes(group), gap -> {}); changes.next(Long.MAX_VALUE); ) {
-            lastChangeId = changes.id();
-            Change change = Change.CODEC.read(changes.message);
-            lastTradeId = Math.max(lastTradeId, change.afterTradeId());
-            if (change.event() instanceof Change.OpeningStarted started) {
-                // A group that starts again has been restored from a backup of 0.1.0.
-                boolean again = started.cause() == Change.Cause.START && !periods.isEmpty();
-                periods.add(new Period(
-                        group,
-                        changes.id(),
-                        change,
-                        again ? Change.Cause.RESTORE : started.cause(),
-                        periods.isEmpty()));
-                settled = new Long2LongHashMap(0);
-            } else if (!periods.isEmpty()) {
-                note(periods.get(periods.size() - 1), change.event());
-            }
-            change.marks().forEach(mark -> note(mark, change.timeMs()));
+    /** The latest time that counts as right after so many closings: two clocks agreed on the next one. */
+    long latestRightMs(int closings) {
+        return closings < closingsMs.size() ? closingsMs.getLong(closings) + SKEW_MS : Long.MAX_VALUE;
+    }
+
+    private void note(long id, Change change) {
+        lastChangeId = id;
+        namedTradeId = Math.max(namedTradeId, change.afterTradeId());
+        if (change.event() instanceof Change.OpeningStarted started) {
+            // A group that starts again has been restored from a backup of 0.1.0.
+            boolean again = started.cause() == Change.Cause.START && !periods.isEmpty();
+            periods.add(
+                    new Period(group, id, change, again ? Change.Cause.RESTORE : started.cause(), periods.isEmpty()));
+            settled = new Long2LongHashMap(0);
+        } else if (!periods.isEmpty()) {
+            note(periods.get(periods.size() - 1), change.event());
         }
+        change.marks().forEach(mark -> note(mark, change.timeMs()));
     }
 
     private static void note(Period period, Change.Event event) {
@@ -84,6 +136,8 @@ final class Outline {
             period.accounts.add(balance.account());
         } else if (event instanceof Change.Transferred moved) {
             period.accounts.add(moved.account());
+        } else if (event instanceof Change.OpeningEnded) {
+            period.opened = true;
         }
     }
 

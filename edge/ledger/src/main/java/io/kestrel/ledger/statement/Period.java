@@ -4,8 +4,8 @@ import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Trade;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class Period {
     final boolean lacksPast;
 
     /** Those that had funds at some time. A restore may free an account's number for another group. */
-    final IntHashSet accounts = new IntHashSet();
+    final AccountSet accounts;
 
     /** Each instrument as it was first listed. */
     final Int2ObjectHashMap<Change.Listed> listings = new Int2ObjectHashMap<>();
@@ -32,8 +32,24 @@ final class Period {
     @Nullable
     Long2LongHashMap unmarked;
 
+    /** Whether its opening has been read to the end. */
+    boolean opened;
+
+    record Stored(
+            Change start,
+            int generation,
+            Entry.Kind kind,
+            boolean lacksPast,
+            boolean opened,
+            AccountSet.Stored accounts,
+            List<Change.Listed> listings,
+            List<Change.SettledThrough> included,
+            boolean marked,
+            List<Change.SettledThrough> unmarked) {}
+
     Period(int group, long startId, Change start, Change.Cause cause, boolean first) {
         house = AccountRange.houseOf(group);
+        accounts = new AccountSet();
         accounts.add(house);
         this.lacksPast = first && cause != Change.Cause.START;
         this.start = start;
@@ -43,6 +59,39 @@ final class Period {
             case RESTORE -> Entry.Kind.RESTORE;
             case FORCED_ADMISSION -> Entry.Kind.FORCED_ADMISSION;
         };
+    }
+
+    Period(int group, Stored stored) {
+        house = AccountRange.houseOf(group);
+        start = stored.start;
+        generation = stored.generation;
+        kind = stored.kind;
+        lacksPast = stored.lacksPast;
+        opened = stored.opened;
+        accounts = new AccountSet(stored.accounts);
+        stored.listings.forEach(listed -> listings.put(listed.instrument().id(), listed));
+        included.putAll(Place.mapOf(stored.included));
+        unmarked = stored.marked ? Place.mapOf(stored.unmarked) : null;
+    }
+
+    Stored stored() {
+        return new Stored(
+                start,
+                generation,
+                kind,
+                lacksPast,
+                opened,
+                accounts.stored(),
+                List.copyOf(listings.values()),
+                Place.listOf(included),
+                unmarked != null,
+                unmarked == null ? List.of() : Place.listOf(unmarked));
+    }
+
+    /** Whether, with several groups, it may have a maker's fill that no mark places. */
+    boolean mayHaveUnmarkedFills() {
+        return unmarked == null
+                || unmarked.entrySet().stream().anyMatch(last -> last.getValue() > included.get(last.getKey().longValue()));
     }
 
     /** A restore's opening says nothing of a matching group that only an earlier generation had. */

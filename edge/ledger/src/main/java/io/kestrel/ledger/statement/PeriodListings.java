@@ -5,22 +5,40 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Pricing;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One period's instruments, as far as it has been replayed. */
 final class PeriodListings implements Pricing {
-    private final Int2ObjectHashMap<Change.Listed> byId = new Int2ObjectHashMap<>();
+    private final Period period;
+
+    /** Those that have been listed again. */
+    private final Int2ObjectHashMap<Change.Listed> changed = new Int2ObjectHashMap<>();
+
+    /** A fill asks for its instrument a dozen times. */
+    private Change.@Nullable Listed last;
 
     PeriodListings(Period period) {
-        byId.putAll(period.listings);
+        this.period = period;
     }
 
     void add(Change.Listed listed) {
-        byId.put(listed.instrument().id(), listed);
+        last = null;
+        int instrument = listed.instrument().id();
+        if (listed.equals(period.listings.get(instrument))) {
+            changed.remove(instrument);
+        } else {
+            changed.put(instrument, listed);
+        }
+    }
+
+    List<Change.Listed> changed() {
+        return List.copyOf(changed.values());
     }
 
     boolean has(int instrument) {
-        return byId.containsKey(instrument);
+        return find(instrument) != null;
     }
 
     Instrument definition(int instrument) {
@@ -48,6 +66,13 @@ final class PeriodListings implements Pricing {
     }
 
     private Change.Listed listed(int instrument) {
-        return requireNonNull(byId.get(instrument));
+        return requireNonNull(find(instrument));
+    }
+
+    private Change.@Nullable Listed find(int instrument) {
+        if (last == null || last.instrument().id() != instrument) {
+            last = changed.getOrDefault(instrument, period.listings.get(instrument));
+        }
+        return last;
     }
 }

@@ -11,8 +11,11 @@ import io.kestrel.protocol.Trade;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,28 @@ final class Replay {
         /** What follows may come after a change or an own trade that has not been posted. */
         default void onUnproved() {}
 
+        /** Before its entries. */
+        default void onFill(Trade fill) {}
+
         default void onEntry(Entry entry) {}
+
+        /** The record lacks something here, or may. */
+        default void onDoubt() {}
+
+        /** Before the time of an opening's first change. */
+        default void beforeOpening(Period period) {}
+
+        /** What came before these balances has been skipped. All of it was dated before the time that was asked for. */
+        default void onSkip(Accounts accounts) {}
+
+        /** If not, it gets no entries of openings, nor their number. */
+        default boolean comparesOpenings() {
+            return true;
+        }
+
+        default boolean hasEnough() {
+            return false;
+        }
 
         /** After its entries. */
         default void onChange(Change change) {}
@@ -52,42 +76,106 @@ final class Replay {
     private final List<Outline> groups;
     private final Outline outline;
     private final Visitor visitor;
-    private final Messages changes;
-    private final Messages trades;
     private final RecordSource record;
     private final Trade trade = new Trade();
+    private final UnsafeBuffer message = new UnsafeBuffer();
 
     /** By matching group, the last result that the group is known to have applied, with all its own trades up to it. */
     private final Long2LongHashMap settled = new Long2LongHashMap(0);
 
-    private List<MakerFills> makerFills;
+    private Messages changes;
+    private Messages trades;
+    private List<MakerFills> makerFills = List.of();
+
+    // All up to these has been applied or passed over. The streams may have been read one further.
+    private long doneChangeId;
+    private long doneTradeId;
+
+    private long seenTradeId;
     private long settledTradeId;
     private int periodsBegun;
+    private int closings;
     private @Nullable Accounts accounts;
     private @Nullable Accounts opening;
     private boolean marked;
+    private boolean metGap;
     private @Nullable Lack lack;
     private @Nullable Lack lackBeforeOpening;
 
+    /** It reads nothing until it is {@link #moveTo moved to} a place. */
     Replay(RecordSource record, List<Outline> groups, Outline outline, Visitor visitor) {
         this.record = record;
         this.groups = groups;
         this.outline = outline;
         this.visitor = visitor;
-        changes = messages(record, Streams.changes(outline.group));
-        trades = messages(record, Streams.trades(outline.group));
-        makerFills = MakerFills.of(record, groups, outline);
+        changes = messages(Streams.changes(outline.group), 0);
+        trades = messages(Streams.trades(outline.group), 0);
     }
 
-    /** Goes as far as both streams have been posted. */
-    void run() {
+    /** Takes up the state of a replay that {@link #isResumable was resumable} there, or that had not begun, in order to play. */
+    void takeUp(Place place, @Nullable Accounts there) {
+        accounts = there;
+        periodsBegun = place.periods();
+        closings = place.closings();
+        marked = place.marked();
+        makerFills = List.of();
+        settled.clear();
+        settled.putAll(Place.mapOf(place.settled()));
+    }
+
+    /** The same, and reads the record from there. */
+    void moveTo(Place place, @Nullable Accounts there) {
+        takeUp(place, there);
+        doneChangeId = place.changeId();
+        doneTradeId = place.tradeId();
+        seenTradeId = place.seenTradeId();
+        settledTradeId = doneTradeId;
+        changes = messages(Streams.changes(outline.group), doneChangeId);
+        trades = messages(Streams.trades(outline.group), doneTradeId);
+        makerFills = MakerFills.of(record, groups, outline, place);
+    }
+
+    /** It may be asked for while an event is being announced, and is then before that. */
+    Place place() {
+        return new Place(
+                doneChangeId,
+                doneTradeId,
+                Math.max(seenTradeId, trades.id()),
+                periodsBegun,
+                closings,
+                marked,
+                Place.listOf(settled),
+                makerFills.stream()
+                        .flatMap(fills -> fills.taken(settled.get(fills.matchingGroup)).stream())
+                        .toList());
+    }
+
+    /** Whether its place, names and balances are all of its state, whoever reads the record. */
+    boolean isResumable() {
+        return accounts != null && opening == null && lack == null && !metGap && (marked || groups.size() == 1);
+    }
+
+    /** Whether it may still have to place a maker's fill by the funds at hand. */
+    boolean needsFunds() {
+        Accounts latest = latestAccounts();
+        return groups.size() > 1 && !marked && latest != null && latest.period.mayHaveUnmarkedFills();
+    }
+
+    /**
+     * Goes as far as both streams have been posted, or as the visitor wants.
+     *
+     * @return true if it has only paused, resumable, after a change whose ID passed the test
+     */
+    boolean runUntil(LongPredicate pause) {
         boolean whole = true;
-        while (whole && changes.next(outline.lastChangeId)) {
-            Change change = Change.CODEC.read(changes.message);
-            whole = settleOwnTradesBefore(change);
-            if (whole) {
-                apply(change);
+        while (whole && !visitor.hasEnough() && changes.next(outline.lastChangeId)) {
+            whole = step(true);
+            if (whole && isResumable() && pause.test(doneChangeId)) {
+                return true;
             }
+        }
+        if (visitor.hasEnough()) {
+            return false;
         }
         visitor.onUnproved();
         if (whole) {
@@ -98,6 +186,74 @@ final class Replay {
         } else {
             makerFills.forEach(fills -> settleWhile(fills, fill -> true));
         }
+        return false;
+    }
+
+    /** Goes through the changes whose trades are all posted, and after the last change through the trades up to an ID. */
+    void advance(long lastTradeId) {
+        while (changes.next(outline.lastChangeId)) {
+            if (!step(false)) {
+                return;
+            }
+        }
+        if (doneChangeId == outline.lastChangeId && isResumable()) {
+            settleOwnTrades(lastTradeId);
+        }
+    }
+
+    /** Applies a fill from a daybook, which has put it in its place. */
+    void play(Trade fill) {
+        settle(fill);
+    }
+
+    /** The same for a change. */
+    void play(Change change) {
+        apply(change, doneChangeId);
+    }
+
+    /** Makes up for the own trades that a daybook has left out. */
+    void playSettled(int matchingGroup, long resultId) {
+        settled.put(matchingGroup, resultId);
+    }
+
+    /** Whether no maker's fill up to this result can still be posted. Ask when the visitor hears of the result. */
+    boolean hasMakerFillsThrough(int matchingGroup, long resultId) {
+        for (MakerFills fills : makerFills) {
+            if (fills.matchingGroup == matchingGroup
+                    && !fills.isCompleteThrough(resultId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The bytes of the change that is being applied, unless it is played. */
+    DirectBuffer message() {
+        return message;
+    }
+
+    Visitor visitor() {
+        return visitor;
+    }
+
+    int closings() {
+        return closings;
+    }
+
+    /** Those of the last opening, whole or not. */
+    @Nullable
+    Accounts latestAccounts() {
+        return opening == null ? accounts : opening;
+    }
+
+    @Nullable
+    Period nextPeriod() {
+        return periodsBegun < outline.periods.size() ? outline.periods.get(periodsBegun) : null;
+    }
+
+    /** No result has the ID before a generation's first. */
+    static boolean isResult(long resultId) {
+        return resultId != 0 && !Generations.isStart(resultId);
     }
 
     int group() {
@@ -134,27 +290,41 @@ final class Replay {
                 : accounts != null && Generations.of(resultId) < accounts.period.generation;
     }
 
-    /** Returns false if they have not all been posted. */
-    private boolean settleOwnTradesBefore(Change change) {
+    /**
+     * Applies the change that has been read, and the group's trades before it. Returns false if those have not all been posted.
+     * On Kafka a restore's jump is posted only with the next trade, so a reader cannot wait for that.
+     */
+    private boolean step(boolean assumesJump) {
+        doneChangeId = changes.id() - 1;
+        message.wrap(changes.message.buffer(), changes.message.position(), changes.message.remaining());
+        Change change = Change.CODEC.read(changes.message);
         Period next = nextPeriod();
         // Trades that were lost before they were published never come, and the next opening says where they end.
         long lastId = Math.min(change.afterTradeId(), next == null ? Long.MAX_VALUE : next.start.afterTradeId());
         settleOwnTrades(lastId);
-        return trades.id() >= lastId || Generations.isStart(next == null ? lastId : next.start.afterTradeId());
+        boolean whole = trades.id() >= lastId
+                || (assumesJump && Generations.isStart(next == null ? lastId : next.start.afterTradeId()));
+        if (whole) {
+            apply(change, changes.id());
+        }
+        return whole;
     }
 
     private void settleOwnTrades(long lastId) {
         while (trades.next(lastId)) {
+            doneTradeId = trades.id() - 1;
             trade.read(trades.message);
             settleMakerFills(trade.matchingGroup, trade.resultId - 1);
             settleUnmarkedFills(trade.timeMs, trade.matchingGroup, () -> canPay(trade));
             settle(trade);
             settledTradeId = trades.id();
+            doneTradeId = settledTradeId;
             pass(trade.matchingGroup, trade.resultId);
         }
+        doneTradeId = trades.id();
     }
 
-    private void apply(Change change) {
+    private void apply(Change change, long id) {
         for (Change.Mark mark : change.marks()) {
             if (mark instanceof Change.Settled through) {
                 settleMakerFills(through.matchingGroup(), through.resultId());
@@ -165,6 +335,7 @@ final class Replay {
         Period starting = change.event() instanceof Change.OpeningStarted ? nextPeriod() : null;
         if (starting != null) {
             makerFills.forEach(fills -> settleWhile(fills, starting::follows));
+            visitor.beforeOpening(starting);
         }
         visitor.onTime(change.timeMs());
         if (starting != null) {
@@ -177,6 +348,8 @@ final class Replay {
             accounts.apply(change);
         }
         marked |= change.marks().contains(new Change.MarksBegin());
+        closings += change.marks().contains(new Change.Closed()) ? 1 : 0;
+        doneChangeId = id;
         visitor.onChange(change);
     }
 
@@ -185,6 +358,7 @@ final class Replay {
         periodsBegun++;
         opening = new Accounts(period, visitor::onEntry);
         marked = false;
+        metGap = false;
         if (period.lacksPast && lack == null) {
             // An empty ledger cannot tell a restore's jump from the start of a group that was added after one.
             lack = new Lack(
@@ -197,7 +371,7 @@ final class Replay {
     }
 
     private void endOpening(Accounts opened) {
-        long differences = opened.enterOpening(accounts);
+        long differences = visitor.comparesOpenings() ? opened.enterOpening(accounts) : 0;
         accounts = opened;
         opening = null;
         settled.entrySet().removeIf(last -> Generations.of(last.getValue()) < opened.period.generation);
@@ -211,7 +385,7 @@ final class Replay {
     /** A survivor settles again the results that only the lost members had reached. */
     private void goBackTo(Period period) {
         settled.clear();
-        makerFills = MakerFills.of(record, groups, outline);
+        makerFills = MakerFills.of(record, groups, outline, Place.START);
         for (MakerFills fills : makerFills) {
             fills.dropWhile(fill -> period.follows(fill) || Generations.of(fill.resultId) < period.generation);
         }
@@ -274,11 +448,12 @@ final class Replay {
 
     private void settleNext(MakerFills fills) {
         Trade fill = requireNonNull(fills.peek());
-        if (accounts != null && accounts.period.holdsASideOf(fill)) {
+        boolean held = accounts != null && accounts.period.holdsASideOf(fill);
+        if (held) {
             visitor.onResult(fill.matchingGroup, fill.resultId - 1);
             settle(fill);
         }
-        fills.remove();
+        fills.remove(held);
     }
 
     private void settle(Trade fill) {
@@ -291,6 +466,7 @@ final class Replay {
         }
         requireFunded(fill.buyer, fill);
         requireFunded(fill.seller, fill);
+        visitor.onFill(fill);
         accounts.settle(fill);
     }
 
@@ -309,13 +485,11 @@ final class Replay {
         }
     }
 
-    private @Nullable Period nextPeriod() {
-        return periodsBegun < outline.periods.size() ? outline.periods.get(periodsBegun) : null;
-    }
-
     /** What a jump passes over was undone, if it ever existed. But a day keeps those rows if any ledger has them. */
-    private Messages messages(RecordSource record, String stream) {
-        return new Messages(record, stream, missing -> {
+    private Messages messages(String stream, long afterId) {
+        return new Messages(record, stream, afterId, missing -> {
+            visitor.onDoubt();
+            metGap = true;
             Gap gap = missing.gap();
             if (lack != null && lack.fillable) {
                 return;
@@ -336,6 +510,7 @@ final class Replay {
     }
 
     private void notYet(String what) {
+        visitor.onDoubt();
         if (lack == null) {
             lack = new Lack("no ledger that could be read has posted " + what + " yet", false);
         }

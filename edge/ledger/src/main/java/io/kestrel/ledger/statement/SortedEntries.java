@@ -1,66 +1,48 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts a day's entries by holding, keeping their order, in a temporary SQLite file, as they need not fit in memory. */
+/** Sorts a day's entries by holding, keeping their order. They need not fit in memory. */
 final class SortedEntries implements AutoCloseable {
-    private static final int BATCH_ROWS = 10_000;
+    /** Each takes about 300 bytes. */
+    private static final int MOST_IN_MEMORY = 200_000;
 
-    private final Connection connection = DriverManager.getConnection("jdbc:sqlite:");
-    private final PreparedStatement insert;
+    /** Groups are read in turn, and an account can be in another one after a restore. */
+    private static final Comparator<Entry> ORDER =
+            Comparator.comparingLong((Entry entry) -> entry.holding()).thenComparingInt(entry -> entry.accounts().period.generation);
+
     private final LongHashSet holdings = new LongHashSet();
-    private final List<Accounts> accounts = new ArrayList<>();
-    private long rows;
-    private @Nullable ResultSet sorted;
-    private boolean more;
-
-    SortedEntries() throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(
-                    "CREATE TABLE entries"
-                            + " (holding, time_ms, generation, units, kind, reference, instrument, price, quantity, request, accounts)");
-        }
-        connection.setAutoCommit(false);
-        insert = connection.prepareStatement("INSERT INTO entries VALUES (?" + ", ?".repeat(10) + ")");
-    }
+    private final List<Entry> few = new ArrayList<>();
+    private @Nullable SpilledEntries many;
+    private boolean sorted;
+    private int next;
 
     static KestrelException failure(SQLException cause) {
         return new KestrelException("cannot sort the day's entries in a temporary file: " + cause.getMessage(), cause);
     }
 
     void add(Entry entry) {
-        long holding = entry.holding();
-        if (!accounts.contains(entry.accounts())) {
-            accounts.add(entry.accounts());
-        }
-        holdings.add(holding);
-        Entry.Reason reason = entry.reason().get();
+        holdings.add(entry.holding());
         try {
-            insert.setLong(1, holding);
-            insert.setLong(2, entry.timeMs());
-            insert.setInt(3, entry.accounts().period.generation);
-            insert.setLong(4, entry.units());
-            insert.setString(5, reason.kind().name());
-            insert.setString(6, reason.reference());
-            insert.setString(7, reason.instrument());
-            insert.setString(8, reason.price());
-            insert.setString(9, reason.quantity());
-            insert.setString(10, reason.order());
-            insert.setInt(11, accounts.indexOf(entry.accounts()));
-            insert.addBatch();
-            if (++rows % BATCH_ROWS == 0) {
-                insert.executeBatch();
+            if (many == null && few.size() == MOST_IN_MEMORY) {
+                many = new SpilledEntries();
+                for (Entry earlier : few) {
+                    many.add(earlier);
+                }
+                few.clear();
+            }
+            if (many == null) {
+                Entry.Reason reason = entry.reason().get();
+                few.add(new Entry(entry.timeMs(), entry.holding(), entry.accounts(), entry.units(), () -> reason));
+            } else {
+                many.add(entry);
             }
         } catch (SQLException e) {
             throw failure(e);
@@ -74,32 +56,20 @@ final class SortedEntries implements AutoCloseable {
     /** A holding's next entry, or null. Ask for the holdings in rising order, and add nothing afterwards. */
     @Nullable
     Entry next(long holding) throws SQLException {
-        if (sorted == null) {
-            insert.executeBatch();
-            // Groups are read in turn, and an account can be in another one after a restore.
-            sorted = connection
-                    .createStatement()
-                    .executeQuery("SELECT * FROM entries ORDER BY holding, generation, rowid");
-            more = sorted.next();
+        if (many != null) {
+            return many.next(holding);
         }
-        if (!more || sorted.getLong(1) != holding) {
-            return null;
+        if (!sorted) {
+            few.sort(ORDER);
+            sorted = true;
         }
-        var reason = new Entry.Reason(
-                Entry.Kind.valueOf(sorted.getString(5)),
-                sorted.getString(6),
-                sorted.getString(7),
-                sorted.getString(8),
-                sorted.getString(9),
-                sorted.getString(10));
-        var entry =
-                new Entry(sorted.getLong(2), holding, accounts.get(sorted.getInt(11)), sorted.getLong(4), () -> reason);
-        more = sorted.next();
-        return entry;
+        return next < few.size() && few.get(next).holding() == holding ? few.get(next++) : null;
     }
 
     @Override
     public void close() throws SQLException {
-        connection.close();
+        if (many != null) {
+            many.close();
+        }
     }
 }

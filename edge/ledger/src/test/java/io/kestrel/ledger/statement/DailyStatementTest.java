@@ -1,6 +1,7 @@
 package io.kestrel.ledger.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -18,20 +19,27 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -49,6 +57,20 @@ class DailyStatementTest {
     private int groups = 2;
     private long lostTrades;
     private String shortfall = "";
+
+    @TempDir
+    Path folder;
+
+    private final List<Bookkeeper> keepers = new ArrayList<>();
+    private int readings;
+
+    /** Whatever a test has left in the record, with a daybook that has followed it from each earlier reading. */
+    @AfterEach
+    void everyDayIsTheSameThroughADaybook() {
+        IntStream.range(-1, 4).forEach(day -> assertSameThroughDaybook(MONDAY.plusDays(day), ZoneOffset.UTC));
+        assertThat(outcome(out -> out.add(balancesBy(List.of(this::askDaybook)))))
+                .isEqualTo(outcome(out -> out.add(balancesBy(List.of()))));
+    }
 
     @Test
     void aDayOpensWithTheEarlierDaysAndClosesWithItsOwnEntries() {
@@ -670,10 +692,61 @@ class DailyStatementTest {
     }
 
     private List<String> statement(LocalDate day, ZoneId zone, int account, DailyStatement.Closer closer) {
+        if (++readings < 10 || readings % 25 == 0) {
+            assertSameThroughDaybook(day, zone);
+        }
         List<String> lines = new ArrayList<>();
         shortfall = new DailyStatement(day, zone, Instant.ofEpochMilli(nowMs), line -> lines.add(show(line)))
                 .write((stream, afterId) -> source().read(stream, afterId), groups, account, closer);
         return lines;
+    }
+
+    /** First as the daybook was left, and then when it has caught up. */
+    private void assertSameThroughDaybook(LocalDate day, ZoneId zone) {
+        RecordSource record = source();
+        for (int round = 0; round < 2; round++) {
+            for (int account = 0; account <= 2; account++) {
+                assertThat(statementBy(record, List.of(this::askDaybook), day, zone, account))
+                        .isEqualTo(statementBy(record, List.of(), day, zone, account));
+            }
+            while (keepers.size() < groups) {
+                keepers.add(new Bookkeeper(
+                        List.of(folder), keepers.size() + 1, 3, (stream, afterId) -> source().read(stream, afterId)));
+            }
+            keepers.forEach(keeper -> assertThatCode(() -> keeper.step(groups)).doesNotThrowAnyException());
+        }
+    }
+
+    private DirectBuffer askDaybook(int group, Daybook.Question question) {
+        if (keepers.isEmpty()) {
+            throw new KestrelException("there is none yet");
+        }
+        return keepers.get(group - 1).shelf().answer(question);
+    }
+
+    private List<Object> statementBy(
+            RecordSource record, List<Daybook> daybooks, LocalDate day, ZoneId zone, int account) {
+        return outcome(out -> new DailyStatement(day, zone, Instant.ofEpochMilli(nowMs), out::add)
+                .write(record, daybooks, groups, account, () -> "order management is away"));
+    }
+
+    private List<Object> balancesBy(List<Daybook> daybooks) {
+        Books books = Books.read(source(), daybooks, groups);
+        Set<List<Number>> all = new HashSet<>();
+        IntStream.rangeClosed(1, groups)
+                .forEach(group -> books.forEachBalance(
+                        group, (account, asset, units) -> all.add(List.of(group, account, asset, units))));
+        return List.of(all, books.corrections(), books.losses());
+    }
+
+    private static List<Object> outcome(Consumer<List<Object>> work) {
+        List<Object> out = new ArrayList<>();
+        try {
+            work.accept(out);
+        } catch (KestrelException | IllegalArgumentException e) {
+            out.add(e.toString());
+        }
+        return out;
     }
 
     private static String show(DailyStatement.Line line) {

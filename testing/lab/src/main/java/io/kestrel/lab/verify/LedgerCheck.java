@@ -14,6 +14,7 @@ import io.kestrel.ledger.Gap;
 import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.Ledgers;
 import io.kestrel.ledger.statement.Books;
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -180,8 +181,11 @@ final class LedgerCheck {
         Map<String, Copies> sources = new HashMap<>();
         checked.forEach((stream, ledgers) -> sources.put(stream, new Copies(ledgers)));
         List<OmsClient> groups = cluster.venue().groups();
+        List<Daybook> daybooks = checked.values().stream()
+                .<Daybook>flatMap(List::stream)
+                .toList();
         Books books = Books.read(
-                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), groups.size());
+                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), daybooks, groups.size());
         requireNone(books.losses());
         long holdings = new BalanceComparison(books, atRest)
                 .run(

@@ -1,11 +1,15 @@
 package io.kestrel.lab.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.Piece;
 import io.kestrel.ledger.RecordSource;
+import io.kestrel.ledger.statement.Bookkeeper;
 import io.kestrel.ledger.statement.DailyStatement;
 import io.kestrel.ledger.statement.DailyStatement.Line;
+import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Block;
@@ -18,6 +22,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -28,6 +33,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +56,16 @@ class StatementOrderTest {
     /** By account, the references of its entries in the quote asset, as order management applied them. */
     private final Map<Integer, List<String>> applied = new TreeMap<>();
 
+    @TempDir
+    Path folder;
+
+    /** A ledger that keeps daybooks, how far it has posted each stream, and what decides that. */
+    private final List<Bookkeeper> keepers = new ArrayList<>();
+
+    private final Map<String, Long> postedIds = new HashMap<>();
+    private Random posting = new Random(0);
+    private int playedVolumes;
+
     @ParameterizedTest(name = "{0} x {1} groups, rules {2}, seed {3}")
     @CsvSource({
         "1,2,3,1",
@@ -64,7 +81,10 @@ class StatementOrderTest {
     })
     void daysListWhatWasAppliedInItsOrderAndNeverChange(int omsGroups, int matchers, int rules, long seed) {
         random = new Random(seed);
+        posting = new Random(-seed);
         open(omsGroups, matchers, rules);
+        IntStream.rangeClosed(1, groups)
+                .forEach(group -> keepers.add(new Bookkeeper(List.of(folder), group, 40, this::readPosted)));
         Map<LocalDate, List<Line>> printed = new HashMap<>();
         for (int day = 0; day < DAYS; day++) {
             LocalDate date = FIRST.plusDays(day);
@@ -93,6 +113,7 @@ class StatementOrderTest {
                     .forEach(line -> note(listed, line.account(), line.reference()));
         }
         assertThat(printed).isNotEmpty();
+        assertThat(playedVolumes).isGreaterThan(100);
         assertThat(applied.values()).allMatch(references -> references.size() > 50);
         if (rules == 2 && groups > 1) {
             // That record does not say where a fill that another group published came among the other entries.
@@ -122,7 +143,52 @@ class StatementOrderTest {
                         floor.submit(groupOf(account), batch -> Submission.login(batch, account, 1, 1, 1, 0)));
     }
 
+    /** The ledger posts one stream as far as it goes, or nearly, and its daybooks follow. */
+    private void post() {
+        int group = 1 + posting.nextInt(groups);
+        String stream = posting.nextInt(3) == 0 ? Streams.changes(group) : Streams.trades(group);
+        postedIds.merge(stream, floor.ledger(unused -> 0).lastId(stream) - posting.nextInt(2), Math::max);
+        keepers.forEach(keeper -> assertThatCode(() -> keeper.step(groups)).doesNotThrowAnyException());
+    }
+
+    private Piece readPosted(String stream, long afterId) {
+        long lastId = Math.max(0, postedIds.getOrDefault(stream, 0L));
+        return afterId < lastId && floor.ledger(unused -> 0).read(stream, afterId) instanceof Piece.Held held
+                ? held.through(lastId)
+                : new Piece.End(lastId, "");
+    }
+
+    private DirectBuffer askDaybook(int group, Daybook.Question question) {
+        playedVolumes += question instanceof Daybook.GetEvents ? 1 : 0;
+        return keepers.get(group - 1).shelf().answer(question);
+    }
+
+    /** It fails in the same way, too. */
+    private void assertSameThroughDaybook(LocalDate date, RecordSource ledger) {
+        int account = posting.nextInt(ACCOUNTS + 1);
+        ZoneOffset zone = ZoneOffset.ofHoursMinutes(posting.nextInt(3), 30 * posting.nextInt(2));
+        List<List<Object>> outcomes = new ArrayList<>();
+        for (List<Daybook> daybooks : List.of(List.<Daybook>of(), List.<Daybook>of(this::askDaybook))) {
+            List<Object> lines = new ArrayList<>();
+            try {
+                new DailyStatement(date, zone, Instant.ofEpochMilli(nowMs), lines::add)
+                        .write(ledger, daybooks, groups, account, () -> "it is not asked");
+            } catch (KestrelException | IllegalArgumentException unproved) {
+                lines.add(unproved.getClass());
+            }
+            outcomes.add(lines);
+        }
+        assertThat(outcomes.get(1)).isEqualTo(outcomes.get(0));
+    }
+
     private void step() {
+        if (posting.nextInt(5) == 0) {
+            post();
+        }
+        if (posting.nextInt(40) == 0) {
+            assertSameThroughDaybook(
+                    LocalDate.ofEpochDay(nowMs / DAY_MS - posting.nextInt(2)), floor.ledger(stream -> 0));
+        }
         nowMs += 1 + random.nextInt(120_000);
         floor.timeMs = nowMs + (random.nextInt(200) == 0 ? errorMs() : 0);
         floor.skewMs = random.nextInt(200) == 0 ? errorMs() : random.nextInt(1_000_000) - 500_000;
@@ -202,6 +268,7 @@ class StatementOrderTest {
         List<Line> lines = new ArrayList<>();
         new DailyStatement(date, ZoneOffset.UTC, Instant.ofEpochMilli(nowMs), lines::add)
                 .write(ledger, groups, DailyStatement.EVERY_ACCOUNT, this::close);
+        assertSameThroughDaybook(date, floor.ledger(stream -> 0));
         return lines;
     }
 

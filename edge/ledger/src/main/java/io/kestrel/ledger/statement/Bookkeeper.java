@@ -1,0 +1,193 @@
+package io.kestrel.ledger.statement;
+
+import io.kestrel.ledger.Gap;
+import io.kestrel.ledger.Piece;
+import io.kestrel.ledger.RecordSource;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one group's {@link Daybook} up with the record, in blocking steps, and takes back whatever the record no longer bears out.
+ * What it writes is in {@link Scribe}. For one thread.
+ *
+ * <p>It makes one guess: that no change is still to come before the trades that were posted a step ago. Without that it would stand
+ * still while nothing but trades happen. It and every reader check the guess against each later change.
+ */
+public final class Bookkeeper {
+    /** So many events fill a volume. A restart goes through them again, as does a reader of a stopped ledger. */
+    public static final int VOLUME_EVENTS = 1 << 19;
+
+    /** Readers wait while the outline takes in so many. */
+    private static final int CHANGES_AT_ONCE = 16_384;
+
+    private final List<Path> folders;
+    private final int group;
+    private final int volumeEvents;
+    private final RecordSource record;
+    private final Shelf shelf;
+    private final Set<Absence> absences = new LinkedHashSet<>();
+
+    private @Nullable Scribe scribe;
+
+    /** Volumes beyond these are to be taken back. */
+    private int lastSoundVolume = Integer.MAX_VALUE;
+
+    private long lastSoundTradeId = Long.MAX_VALUE;
+
+    /** Where each group's trades and changes ended at the last step, and whether that left nothing to do. */
+    private List<Long> seenIds = List.of();
+
+    private boolean idle;
+
+    /** New volumes go to the first folder. The record must be one ledger's, or as steady. */
+    public Bookkeeper(List<Path> folders, int group, int volumeEvents, RecordSource record) {
+        this.folders = folders;
+        this.group = group;
+        this.volumeEvents = volumeEvents;
+        this.record = record;
+        shelf = new Shelf(group);
+    }
+
+    public Shelf shelf() {
+        return shelf;
+    }
+
+    /** Has the next step compare the daybook with the record again, if rows have turned up that it passed over. */
+    public void checkGaps() {
+        if (absences.stream().anyMatch(gap -> gap.isFilledIn(record))) {
+            startOver();
+        }
+    }
+
+    /**
+     * Goes as far as the record proves. After a failure it starts again from its files.
+     *
+     * @return false if it will have to do some of this again
+     */
+    public boolean step(int omsGroups) throws IOException {
+        lastSoundVolume = Math.min(lastSoundVolume, shelf.takeDamaged() - 1);
+        if (scribe != null && (lastSoundVolume < scribe.volumes().size() || scribe.outlines.size() != omsGroups)) {
+            startOver();
+        }
+        boolean done = false;
+        try {
+            follow(omsGroups);
+            done = true;
+            return scribe != null;
+        } catch (Volumes.Damage e) {
+            lastSoundVolume = Math.min(lastSoundVolume, e.volume - 1);
+            throw e;
+        } finally {
+            if (!done) {
+                startOver();
+            }
+        }
+    }
+
+    private void follow(int omsGroups) throws IOException {
+        List<Long> ids = new ArrayList<>();
+        IntStream.rangeClosed(1, omsGroups).forEach(each -> ids.add(record.lastId(Streams.trades(each))));
+        IntStream.rangeClosed(1, omsGroups).forEach(each -> ids.add(record.lastId(Streams.changes(each))));
+        List<Long> before = seenIds.size() == ids.size() ? seenIds : List.of();
+        if (idle && ids.equals(before)) {
+            return;
+        }
+        seenIds = ids;
+        long tradeId = ids.get(group - 1);
+        long changeId = ids.get(omsGroups + group - 1);
+        if (scribe != null && (tradeId < scribe.place().tradeId() || changeId < scribe.place().changeId())) {
+            startOver();
+        }
+        Scribe writing = scribe == null ? load(omsGroups) : scribe;
+        if (writing == null || !extendOutlines(writing, ids)) {
+            return;
+        }
+        shelf.setLag(tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
+        boolean quiet = !before.isEmpty() && before.get(omsGroups + group - 1) == changeId;
+        if (!writing.advance(quiet ? Math.min(tradeId, before.get(group - 1)) : 0)) {
+            // Its volumes so far stand, and are what a reader gets meanwhile.
+            scribe = null;
+        }
+        shelf.setLag(tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
+        idle = ids.equals(before);
+    }
+
+    /** Returns false if a change has come before trades that were taken to precede it. */
+    private boolean extendOutlines(Scribe writing, List<Long> ids) {
+        for (Outline outline : writing.outlines) {
+            for (long id = -CHANGES_AT_ONCE; outline.lastChangeId - id >= CHANGES_AT_ONCE; ) {
+                id = outline.lastChangeId;
+                synchronized (outline.group == group ? shelf : outline) {
+                    long lowestTradeId = outline.extend(this::read, ids.get(outline.group - 1), CHANGES_AT_ONCE);
+                    if (outline.group == group && lowestTradeId < writing.place().seenTradeId()) {
+                        lastSoundTradeId = lowestTradeId;
+                        startOver();
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    private void startOver() {
+        shelf.withdraw();
+        scribe = null;
+        idle = false;
+    }
+
+    /** Goes on from the last volume that fits the record. Null while the record is too short or too damaged to tell. */
+    private @Nullable Scribe load(int omsGroups) throws IOException {
+        Volumes volumes = Volumes.in(folders, group);
+        Volume.Notes notes = null;
+        int number = Math.min(volumes.size(), lastSoundVolume);
+        for (; number > 0; number--) {
+            Volume.Summary volume = volumes.summary(number);
+            if (volume.resumable() && volume.end().seenTradeId() <= lastSoundTradeId) {
+                Volume.Notes found = volumes.notes(number);
+                Optional<Position> change = record.positionAt(Streams.changes(group), found.change().id());
+                Optional<Position> trade = record.positionAt(Streams.trades(group), found.trade().id());
+                if (change.isEmpty() || trade.isEmpty()) {
+                    return null;
+                }
+                if (change.get().equals(found.change())
+                        && trade.get().equals(found.trade())
+                        && found.outlines().size() == omsGroups
+                        && found.absences().stream().noneMatch(gap -> gap.isFilledIn(record))) {
+                    notes = found;
+                    break;
+                }
+            }
+        }
+        shelf.withdraw();
+        Volumes.deleteAfter(number, folders, group);
+        lastSoundVolume = Integer.MAX_VALUE;
+        lastSoundTradeId = Long.MAX_VALUE;
+        absences.clear();
+        absences.addAll(notes == null ? List.of() : notes.absences());
+        scribe = new Scribe(this::read, group, omsGroups, volumeEvents, shelf, absences, volumes.through(number), notes);
+        return scribe;
+    }
+
+    /** Damage will be mended, so it is waited for. */
+    private Piece read(String stream, long afterId) {
+        Piece piece = record.read(stream, afterId);
+        if (piece instanceof Piece.Missing missing) {
+            Gap gap = missing.gap();
+            if (gap.cause() == Gap.Cause.DAMAGED) {
+                return new Piece.End(afterId, "");
+            }
+            absences.add(new Absence(stream, gap.from().id(), gap.to().id()));
+        }
+        return piece;
+    }
+}

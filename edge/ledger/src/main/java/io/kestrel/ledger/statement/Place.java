@@ -1,0 +1,46 @@
+package io.kestrel.ledger.statement;
+
+import io.kestrel.protocol.Change.SettledThrough;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * How far a {@link Replay} has come.
+ *
+ * @param seenTradeId it may have placed makers' fills for coming before this trade, so no later change may precede that
+ * @param periods how many have begun
+ * @param closings how many it has passed
+ */
+record Place(
+        long changeId,
+        long tradeId,
+        long seenTradeId,
+        int periods,
+        int closings,
+        boolean marked,
+        List<SettledThrough> settled,
+        List<Taken> taken) {
+    static final Place START = new Place(0, 0, 0, 0, 0, false, List.of(), List.of());
+
+    /** Up to this ID, another group's trades have no fill of this matching group that is still to be placed. */
+    record Taken(int matchingGroup, int omsGroup, long tradeId) {}
+
+    long takenThrough(int matchingGroup, int omsGroup) {
+        return taken.stream()
+                .filter(one -> one.matchingGroup == matchingGroup && one.omsGroup == omsGroup)
+                .mapToLong(Taken::tradeId)
+                .sum();
+    }
+
+    static List<SettledThrough> listOf(Long2LongHashMap results) {
+        return results.entrySet().stream()
+                .map(result -> new SettledThrough(result.getKey().intValue(), result.getValue()))
+                .toList();
+    }
+
+    static Long2LongHashMap mapOf(List<SettledThrough> results) {
+        var map = new Long2LongHashMap(0);
+        results.forEach(result -> map.put(result.matchingGroup(), result.resultId()));
+        return map;
+    }
+}
