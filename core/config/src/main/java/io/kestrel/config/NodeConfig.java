@@ -4,6 +4,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.protocol.Member;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
  * @param jdbcUrl a ledger's database, or empty for SQLite in its data folder
  */
 public record NodeConfig(
-        String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports) {
+        String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports, Optional<Archive> archive) {
     public static final String GATEWAY = "gateway";
     public static final String LEDGER = "ledger";
     public static final String FEED = "feed";
@@ -25,6 +26,16 @@ public record NodeConfig(
 
     public NodeConfig(String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl) {
         this(name, group, address, dataDir, heapMib, jdbcUrl, Ports.NONE);
+    }
+
+    public NodeConfig(
+            String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports) {
+        this(name, group, address, dataDir, heapMib, jdbcUrl, ports, Optional.empty());
+    }
+
+    /** Where a ledger moves a day's rows, once so many days have followed it. */
+    public record Archive(Path dir, int afterDays) {
+        public static final int DEFAULT_DAYS = 30;
     }
 
     /** Further ports on the node's host, each 0 if its service is off. A gateway may have FIX and WebSocket, and a feed has WebSocket. */
@@ -45,7 +56,7 @@ public record NodeConfig(
     }
 
     public NodeConfig withPorts(Ports others) {
-        return new NodeConfig(name, group, address, dataDir, heapMib, jdbcUrl, others);
+        return new NodeConfig(name, group, address, dataDir, heapMib, jdbcUrl, others, archive);
     }
 
     public Member member() {

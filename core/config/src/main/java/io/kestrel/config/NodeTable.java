@@ -22,6 +22,8 @@ final class NodeTable {
                 "data_dir",
                 "heap_mib",
                 "jdbc_url",
+                "archive_dir",
+                "archive_after_days",
                 "fix_port",
                 "websocket_port",
                 "http_port");
@@ -45,7 +47,22 @@ final class NodeTable {
                 section.path("data_dir", "data/" + name),
                 (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
                 section.text("jdbc_url", ""),
-                readPorts(section, group));
+                readPorts(section, group),
+                readArchive(section, group));
+    }
+
+    private static Optional<NodeConfig.Archive> readArchive(Section section, String group) {
+        if (!section.has("archive_dir")) {
+            if (section.has("archive_after_days")) {
+                throw section.error("archive_after_days", "needs an archive_dir");
+            }
+            return Optional.empty();
+        }
+        if (!group.equals(NodeConfig.LEDGER)) {
+            throw section.error("archive_dir", "only a ledger has an archive");
+        }
+        long days = section.number("archive_after_days", 0, 36_500, NodeConfig.Archive.DEFAULT_DAYS);
+        return Optional.of(new NodeConfig.Archive(section.path("archive_dir", ""), (int) days));
     }
 
     private static NodeConfig.Ports readPorts(Section section, String group) {
@@ -77,18 +94,25 @@ final class NodeTable {
                 : Optional.of(new Address(parts.group(parts.group(1) == null ? 2 : 1), port));
     }
 
-    /** A data folder under {@code home} is written relative to it, so that a local cluster can be moved whole. */
+    /** A folder under {@code home} is written relative to it, so that a local cluster can be moved whole. */
     static String write(NodeConfig node, Path home) {
-        Path dataDir = node.dataDir().startsWith(home) ? home.relativize(node.dataDir()) : node.dataDir();
         return "[[node]]\n"
                 + ClusterFile.line("name", node.name())
                 + ClusterFile.line("group", node.group())
                 + ClusterFile.line("address", node.address().toString())
-                + ClusterFile.line("data_dir", dataDir.toString())
+                + pathLine("data_dir", node.dataDir(), home)
                 + "heap_mib = " + node.heapMib() + "\n"
                 + portLine("http_port", node.ports().http())
                 + portLine("fix_port", node.ports().fix())
                 + portLine("websocket_port", node.ports().webSocket())
-                + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()));
+                + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()))
+                + node.archive()
+                        .map(archive -> pathLine("archive_dir", archive.dir(), home) + "archive_after_days = "
+                                + archive.afterDays() + "\n")
+                        .orElse("");
+    }
+
+    private static String pathLine(String key, Path path, Path home) {
+        return ClusterFile.line(key, (path.startsWith(home) ? home.relativize(path) : path).toString());
     }
 }

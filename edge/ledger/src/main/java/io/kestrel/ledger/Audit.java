@@ -38,15 +38,26 @@ public record Audit(String stream, Position cursor, long rows, List<Gap> gaps, S
 
     /** Each piece is a transaction of its own, as a long one would keep SQLite from reusing its log. */
     static Audit take(Tables tables, String stream) throws SQLException {
+        synchronized (tables.database().counting) {
+            return count(tables, stream);
+        }
+    }
+
+    private static Audit count(Tables tables, String stream) throws SQLException {
         Position cursor = tables.in(stream, PostedStream::cursor);
         List<Gap> gaps = new ArrayList<>();
         long held = 0;
+        long archived = 0;
         for (long id = 0; id < cursor.id(); ) {
             long afterId = id;
             Piece piece = tables.in(stream, posted -> posted.read(afterId));
             if (piece instanceof Piece.Held next) {
                 id = Math.min(next.block().last().id(), cursor.id());
                 held += id - afterId;
+                if (tables.database().archive().exists()
+                        && tables.in(stream, posted -> posted.firstRowAfter(afterId)) > id) {
+                    archived += id - afterId;
+                }
             } else if (piece instanceof Piece.Missing missing) {
                 if (missing.gap().cause() == Gap.Cause.DAMAGED) {
                     return new Audit(stream, cursor, held, gaps, damage(stream, missing.gap()));
@@ -57,7 +68,7 @@ public record Audit(String stream, Position cursor, long rows, List<Gap> gaps, S
                 throw new SQLException("the database has gone back during the audit");
             }
         }
-        long rows = tables.in(stream, posted -> posted.rowsThrough(cursor.id()));
+        long rows = archived + tables.in(stream, posted -> posted.rowsThrough(cursor.id()));
         String fault = rows == held ? "" : "it has " + rows + " rows of " + stream + ", but has posted " + held;
         if (fault.isEmpty()
                 && !tables.in(stream, posted -> posted.strays().find()).isEmpty()) {

@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.statement.Bookkeeper;
 import io.kestrel.ledger.statement.Daybook;
+import io.kestrel.ledger.statement.Shelf;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /** A running ledger's daybooks, one for each group that it posts. They are only ever made from the record, so no failure stops it. */
@@ -21,7 +23,13 @@ final class Bookkeeping implements Daybook {
     private static final long CHECK_NS = 10_000_000_000L;
 
     /** After a failure it rests this many times as long as it has worked, and at least as long as between checks. */
-    private static final int REST_FACTOR = 9;
+    static final int REST_FACTOR = 9;
+
+    /** A restart goes through so many again, as does a reader of a stopped ledger. */
+    private static final int MOST_VOLUME_EVENTS = 1 << 19;
+
+    /** Four times what one can take while its volume is being sealed. */
+    private static final int HEAP_BYTES_AN_EVENT = 2048;
 
     private final List<Path> folders;
     private final Tables tables;
@@ -38,7 +46,8 @@ final class Bookkeeping implements Daybook {
     }
 
     static List<Path> foldersOf(NodeConfig ledger) {
-        return List.of(ledger.dataDir());
+        return Stream.concat(Stream.of(ledger.dataDir()), Archive.folderOf(ledger).stream())
+                .toList();
     }
 
     /** Where the stream's poster is to say what it does. From any thread. */
@@ -48,11 +57,13 @@ final class Bookkeeping implements Daybook {
 
     @Override
     public DirectBuffer ask(int omsGroup, Question question) {
-        Bookkeeper keeper = keepers.get(omsGroup);
-        if (keeper == null) {
-            throw new KestrelException("this ledger has no daybook of oms-" + omsGroup);
-        }
-        return keeper.shelf().answer(question);
+        return shelf(omsGroup)
+                .orElseThrow(() -> new KestrelException("this ledger has no daybook of oms-" + omsGroup))
+                .answer(question);
+    }
+
+    Optional<Shelf> shelf(int omsGroup) {
+        return Optional.ofNullable(keepers.get(omsGroup)).map(Bookkeeper::shelf);
     }
 
     /** Waits until a step is due, and does it. Returns what an operator must see to, or nothing. */
@@ -66,8 +77,12 @@ final class Bookkeeping implements Daybook {
         for (int group = 1; group <= omsGroups; group++) {
             if (posted.containsKey(Streams.changes(group)) && posted.containsKey(Streams.trades(group))) {
                 Bookkeeper keeper = keepers.computeIfAbsent(
-                        group, number -> new Bookkeeper(folders, number, Bookkeeper.VOLUME_EVENTS, this::read));
+                        group, number -> new Bookkeeper(folders, number, volumeEvents(omsGroups), this::read));
                 try {
+                    if (tables.database().archive().exists()) {
+                        // Otherwise the volumes that are there would be taken for lost.
+                        tables.database().archive().folder();
+                    }
                     if (checks) {
                         keeper.checkGaps();
                     }
@@ -84,6 +99,11 @@ final class Bookkeeping implements Daybook {
             }
         }
         return trouble;
+    }
+
+    /** Running out of memory would stop the ledger, so a small heap gets small volumes. */
+    private static int volumeEvents(int omsGroups) {
+        return (int) Math.min(MOST_VOLUME_EVENTS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_AN_EVENT / omsGroups);
     }
 
     private Piece read(String stream, long afterId) {

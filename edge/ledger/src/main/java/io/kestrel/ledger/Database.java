@@ -6,16 +6,24 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
 /** Where a ledger keeps the record, and what differs between the kinds of database. */
 abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
+    /** Held while rows are counted, so that none moves to the archive meanwhile. */
+    final Object counting = new Object();
+
+    private Archive archive = Archive.NONE;
+
     /** The database that a ledger is configured with, or else a SQLite file in its data folder. */
     static Database of(NodeConfig ledger) {
-        return ledger.jdbcUrl().isEmpty()
+        Database database = ledger.jdbcUrl().isEmpty()
                 ? at(SqliteDatabase.PREFIX + SqliteDatabase.defaultFile(ledger).toUri())
                 : at(ledger.jdbcUrl());
+        database.archive = Archive.of(ledger);
+        return database;
     }
 
     /** The URL may hold a password, so no message repeats it. */
@@ -28,6 +36,10 @@ abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
         }
         throw new IllegalArgumentException("the ledger's database URL must start with " + SqliteDatabase.PREFIX + " or "
                 + PostgresDatabase.PREFIX);
+    }
+
+    Archive archive() {
+        return archive;
     }
 
     /** A connection on which each transaction must be committed. */
@@ -44,7 +56,7 @@ abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
 
     abstract Schema schema();
 
-    abstract BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException;
+    abstract BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns) throws SQLException;
 
     /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. */
     abstract String server(Connection connection) throws SQLException;

@@ -45,6 +45,7 @@ public final class Ledger {
     private ClusterConfig config;
     private String hazard = "";
     private String daybookTrouble = "";
+    private String archiveTrouble = "";
 
     /** Listens and starts posting. Call it on the loop. The bus and the nodes must be reached with a node key. */
     public Ledger(
@@ -58,7 +59,7 @@ public final class Ledger {
         this.config = config;
         this.name = name;
         database = Database.of(config.node(name));
-        leftovers = new Leftovers(config.node(name), config.id());
+        leftovers = new Leftovers(config.node(name), config.id(), database.archive());
         peers = new Peers(platform, nodes, leftovers);
         mending = tables();
         bookkeeping = new Bookkeeping(config.node(name), tables(), peers.source());
@@ -67,6 +68,10 @@ public final class Ledger {
         onGrowth(config, bus);
         keepMending(platform.worker("mend"));
         keepBooks(platform.worker("daybook"));
+        config.node(name).archive().ifPresent(place -> {
+            var archiving = new Archiving(new Archiver(tables(), database.archive(), config.id()), bookkeeping, place);
+            keepArchiving(archiving, platform.worker("archive"));
+        });
     }
 
     /**
@@ -106,7 +111,7 @@ public final class Ledger {
             }
             posting.notices().forEach(notice -> notices.add(stream + ": " + notice));
         });
-        Stream.of(hazard, daybookTrouble).filter(notice -> !notice.isEmpty()).forEach(notices::add);
+        Stream.of(hazard, daybookTrouble, archiveTrouble).filter(notice -> !notice.isEmpty()).forEach(notices::add);
         if (!notices.isEmpty()) {
             troubles.add(NOTICE + String.join("; ", notices));
         }
@@ -126,6 +131,7 @@ public final class Ledger {
     public void measure(Readings out) {
         port.measure(out);
         out.add(Metric.ALARM, "database_log_growing", !hazard.isEmpty());
+        out.add(Metric.ALARM, "record_files_failing", !daybookTrouble.isEmpty() || !archiveTrouble.isEmpty());
         out.add(
                 Metric.ALARM,
                 "record_damaged",
@@ -193,12 +199,24 @@ public final class Ledger {
     private void keepBooks(Worker worker) {
         int omsGroups = config.groups("oms");
         worker.call(() -> bookkeeping.step(omsGroups), trouble -> {
-            if (!trouble.isEmpty() && !trouble.equals(daybookTrouble)) {
-                platform.log(trouble);
-            }
-            daybookTrouble = trouble;
+            daybookTrouble = loggedIfNew(trouble, daybookTrouble);
             keepBooks(worker);
         });
+    }
+
+    private void keepArchiving(Archiving archiving, Worker worker) {
+        List<String> streams = List.copyOf(postings.keySet());
+        worker.call(() -> archiving.step(streams), trouble -> {
+            archiveTrouble = loggedIfNew(trouble, archiveTrouble);
+            keepArchiving(archiving, worker);
+        });
+    }
+
+    private String loggedIfNew(String trouble, String before) {
+        if (!trouble.isEmpty() && !trouble.equals(before)) {
+            platform.log(trouble);
+        }
+        return trouble;
     }
 
     private void keepReleasing(Posting posting, Worker worker) {

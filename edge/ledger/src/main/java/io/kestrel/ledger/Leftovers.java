@@ -16,15 +16,17 @@ import java.util.stream.Stream;
 
 /**
  * The SQLite files that a ledger no longer posts to: those that it has set aside, and the one that it had before it got a
- * {@code jdbc_url}. They may hold the only sound copy of some rows. Any thread may read.
+ * {@code jdbc_url}. Its archive is among them, since a database that has been emptied no longer leads to that. They may hold the only sound copy of some rows. Any thread may read.
  */
 final class Leftovers implements RecordSource {
     private final List<Path> places;
     private final List<Path> inUse;
     private final String name;
     private final String cluster;
+    private final Archive archive;
 
-    Leftovers(NodeConfig ledger, String cluster) {
+    Leftovers(NodeConfig ledger, String cluster, Archive archive) {
+        this.archive = archive;
         this.name = ledger.name();
         this.cluster = cluster;
         inUse = Database.of(ledger) instanceof SqliteDatabase sqlite ? List.of(sqlite.file()) : List.of();
@@ -34,13 +36,15 @@ final class Leftovers implements RecordSource {
     }
 
     boolean exist() {
-        return !files().isEmpty();
+        return archive.exists() || !files().isEmpty();
     }
 
     /** A file that cannot be read may have anything, like a ledger that does not answer. */
     @Override
     public Piece read(String stream, long afterId) {
-        return new Copies(files().stream().map(this::sourceOf).toList()).read(stream, afterId);
+        return new Copies(Stream.concat(Stream.of(archive.source(cluster)), files().stream().map(this::sourceOf))
+                        .toList())
+                .read(stream, afterId);
     }
 
     /** Improves on what the ledger's database has just said. In that order, a file that moves meanwhile is not missed. */

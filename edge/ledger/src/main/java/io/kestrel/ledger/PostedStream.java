@@ -4,6 +4,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class PostedStream {
 
     private final Connection connection;
     private final Database database;
+    private final String cluster;
     private final String stream;
     private final int omsGroup;
     private final String table;
@@ -29,7 +31,8 @@ final class PostedStream {
     /** Rows beyond the cursor, up to here, have outlived a cursor that was deleted or set back. */
     private long lastStrayId = NOT_READ;
 
-    private PostedStream(Connection connection, Database database, String stream) throws SQLException {
+    private PostedStream(Connection connection, Database database, String cluster, String stream) throws SQLException {
+        this.cluster = cluster;
         this.connection = connection;
         this.database = database;
         this.stream = stream;
@@ -49,7 +52,7 @@ final class PostedStream {
     /** Refuses another cluster's database, starts a new stream's cursor, and migrates a stream of 0.1.0. */
     static PostedStream open(Connection connection, Database database, String cluster, String stream)
             throws SQLException {
-        var posted = new PostedStream(connection, database, stream);
+        var posted = new PostedStream(connection, database, cluster, stream);
         posted.requireOwner(cluster);
         List<Integer> format = Sql.list(
                 connection,
@@ -94,6 +97,18 @@ final class PostedStream {
 
     long rowsThrough(long lastId) throws SQLException {
         return number("SELECT COUNT(*) FROM " + table + " WHERE oms_group = ? AND id <= " + lastId);
+    }
+
+    /** The highest number if there is none. */
+    long firstRowAfter(long id) throws SQLException {
+        long first = number("SELECT MIN(id) FROM " + table + " WHERE oms_group = ? AND id > " + id);
+        return first == 0 ? Long.MAX_VALUE : first;
+    }
+
+    /** Whether the archive has the span that starts at this mark, as the marks say it must be. */
+    boolean isArchived(long afterId) throws SQLException {
+        Optional<Position> to = marks.after(afterId);
+        return to.isPresent() && archived(afterId, to.get()).isPresent();
     }
 
     /**
@@ -182,9 +197,24 @@ final class PostedStream {
             }
         }
         Optional<Block> block = to.id() > Marks.next(from.id()) ? Optional.empty() : encode(from, to.id());
-        return block.isPresent() && block.get().last().equals(to)
+        Position start = from;
+        if (block.isEmpty() || !block.get().last().equals(to)) {
+            block = archived(afterId, to).filter(span -> span.after().equals(start));
+        }
+        return block.isPresent()
                 ? new Piece.Held(Blocks.slice(block.get(), afterId, to.id()))
                 : new Piece.Missing(new Gap(from, to, Gap.Cause.DAMAGED));
+    }
+
+    /** A file that cannot be read is damage like any other, so its rows come back from another ledger. */
+    private Optional<Block> archived(long afterId, Position to) {
+        try {
+            return database.archive()
+                    .span(cluster, stream, afterId)
+                    .filter(span -> span.last().equals(to) && span.isIntact());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     /** Empty if a row is missing or unreadable. */
@@ -241,9 +271,9 @@ final class PostedStream {
         }
     }
 
-    private void delete(long afterId, long lastId) throws SQLException {
+    int delete(long afterId, long lastId) throws SQLException {
         String command = "DELETE FROM " + table + " WHERE oms_group = ? AND id > ? AND id <= ?";
-        Sql.update(connection, command, omsGroup, afterId, lastId);
+        return Sql.update(connection, command, omsGroup, afterId, lastId);
     }
 
     private boolean moveCursor(Position from, Position to) throws SQLException {

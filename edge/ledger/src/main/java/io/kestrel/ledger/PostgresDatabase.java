@@ -23,7 +23,9 @@ final class PostgresDatabase extends Database {
             // In seconds, for the login at a frozen host, whose kernel still takes the connection.
             "socketTimeout", "5",
             // A statement that is prepared on the server belongs to one session.
-            "prepareThreshold", "0");
+            "prepareThreshold", "0",
+            // So that the server plans one statement for many changes.
+            "reWriteBatchedInserts", "true");
 
     /**
      * Stricter isolation would make the posters of different streams fail each other. The timeouts free a cursor's row
@@ -119,8 +121,8 @@ final class PostgresDatabase extends Database {
     }
 
     @Override
-    BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException {
-        return BulkInsert.ofArrays(connection, insert, width);
+    BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns) {
+        return new PostgresCopy(connection, table, columns);
     }
 
     @Override

@@ -119,8 +119,8 @@ final class SqliteDatabase extends Database {
     }
 
     @Override
-    BulkInsert bulkInsert(Connection connection, String insert, int width) throws SQLException {
-        return BulkInsert.ofValues(connection, insert, width);
+    BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns) throws SQLException {
+        return new SqliteInsert(connection, table, columns);
     }
 
     @Override

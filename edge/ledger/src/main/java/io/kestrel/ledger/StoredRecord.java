@@ -24,7 +24,7 @@ public final class StoredRecord implements RecordSource, Daybook, AutoCloseable 
         name = ledger.name();
         database = Database.of(ledger);
         tables = new Tables(database, cluster);
-        leftovers = new Leftovers(ledger, cluster);
+        leftovers = new Leftovers(ledger, cluster, database.archive());
         folders = Bookkeeping.foldersOf(ledger);
     }
 

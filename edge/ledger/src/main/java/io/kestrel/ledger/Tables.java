@@ -54,6 +54,10 @@ final class Tables implements AutoCloseable {
         }
     }
 
+    Database database() {
+        return database;
+    }
+
     /** Of the last transaction. See {@link Database#server}. */
     String server() {
         return server;

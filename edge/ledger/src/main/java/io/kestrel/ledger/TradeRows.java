@@ -1,5 +1,10 @@
 package io.kestrel.ledger;
 
+import static io.kestrel.ledger.BulkInsert.Type.BIGINT;
+import static io.kestrel.ledger.BulkInsert.Type.INTEGER;
+import static io.kestrel.ledger.BulkInsert.Type.SIDE;
+
+import io.kestrel.ledger.BulkInsert.Column;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Reader;
@@ -15,8 +20,25 @@ import java.util.stream.Stream;
 
 /** One group's rows in {@code trades}. */
 final class TradeRows implements Rows {
-    private static final String COLUMNS = "id, matching_group, result_id, instrument, buyer, seller, price, quantity,"
-            + " time_ms, generation, taker_side, buyer_request, seller_request, maker_fee, taker_fee";
+    /** A trade of 0.1.0 has no time, and none of the other optional columns. */
+    private static final List<Column> COLUMNS = List.of(
+            new Column("id", BIGINT, false, false),
+            new Column("matching_group", INTEGER, false, true),
+            new Column("result_id", BIGINT, false, false),
+            new Column("instrument", INTEGER, false, false),
+            new Column("buyer", INTEGER, false, false),
+            new Column("seller", INTEGER, false, false),
+            new Column("price", BIGINT, false, false),
+            new Column("quantity", BIGINT, false, false),
+            new Column("time_ms", BIGINT, true, false),
+            new Column("generation", INTEGER, true, true),
+            new Column("taker_side", SIDE, true, false),
+            new Column("buyer_request", BIGINT, true, false),
+            new Column("seller_request", BIGINT, true, false),
+            new Column("maker_fee", BIGINT, false, true),
+            new Column("taker_fee", BIGINT, false, true),
+            new Column("oms_group", INTEGER, false, true));
+
     /** Leaves out a row with a value that reading would round, cut or make up. SQLite stores anything in any column. */
     private static final String EXACT =
             whole("id", "result_id", "price", "quantity", "maker_fee", "taker_fee") + " AND "
@@ -26,15 +48,6 @@ final class TradeRows implements Rows {
                     + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND "
                     + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
 
-    /** A trade of 0.1.0 has no time, and none of what follows it. */
-    private static final String INSERT = """
-            INSERT INTO trades (oms_group, %s)
-            SELECT %s, column1, column2, column3, column4, column5, column6, column7, column8, NULLIF(column9, 0),
-                CASE WHEN column9 <> 0 THEN column10 END,
-                CASE WHEN column9 = 0 THEN NULL WHEN column11 = 1 THEN 'buy' ELSE 'sell' END,
-                CASE WHEN column9 <> 0 THEN column12 END, CASE WHEN column9 <> 0 THEN column13 END, column14, column15""";
-
-    private static final int COLUMN_COUNT = 15;
     private static final int ROWS_AN_INSERT = 4096;
 
     private final int omsGroup;
@@ -46,9 +59,9 @@ final class TradeRows implements Rows {
 
     TradeRows(Connection connection, Database database, int omsGroup) throws SQLException {
         this.omsGroup = omsGroup;
-        insert = database.bulkInsert(connection, INSERT.formatted(COLUMNS, omsGroup), COLUMN_COUNT);
+        insert = database.bulkInsert(connection, "trades", COLUMNS);
         select = connection.prepareStatement(
-                "SELECT " + COLUMNS.replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
+                "SELECT " + Column.namesOf(COLUMNS.subList(0, COLUMNS.size() - 1)).replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
                         + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? AND " + EXACT + " ORDER BY id");
     }
 
@@ -56,14 +69,16 @@ final class TradeRows implements Rows {
     public void insert(List<Block> blocks) throws SQLException {
         long id = blocks.get(0).after().id();
         long lastId = blocks.get(blocks.size() - 1).last().id();
-        long[][] columns = new long[COLUMN_COUNT][(int) Math.min(ROWS_AN_INSERT, lastId - id)];
+        boolean[] bare = new boolean[(int) Math.min(ROWS_AN_INSERT, lastId - id)];
+        long[][] columns = new long[COLUMNS.size()][bare.length];
         int rows = 0;
         for (Block block : blocks) {
             for (messages.wrap(block.messages()); messages.nextMessage(message); ) {
                 trade.read(message);
+                bare[rows] = trade.timeMs == 0;
                 put(columns, rows++, ++id);
                 if (rows == ROWS_AN_INSERT || id == lastId) {
-                    insert.run(columns, rows);
+                    insert.run(columns, bare, rows);
                     rows = 0;
                 }
             }
@@ -111,6 +126,7 @@ final class TradeRows implements Rows {
         columns[12][row] = trade.sellerRequest;
         columns[13][row] = trade.makerFee;
         columns[14][row] = trade.takerFee;
+        columns[15][row] = omsGroup;
     }
 
     @EveryField(of = Trade.class)

@@ -18,14 +18,21 @@ import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** How a ledger comes to hold the whole record again, on every database. */
 abstract class MendingContract extends PostingContract {
@@ -101,6 +108,92 @@ abstract class MendingContract extends PostingContract {
         }
 
         assertThat(audit().gaps()).containsExactly(jump);
+    }
+
+    @Test
+    void archivedRowsAreStillHeldAndADamagedOrLostFileIsReplaced(@TempDir Path archive) throws Exception {
+        postThrough(22_000);
+        try (Tables tables = archiving(archive)) {
+            archiveThrough(tables, 21_000);
+            assertThat(tables.<Long>in(TRADES, posted -> posted.firstRowAfter(0))).isEqualTo(20_481);
+            assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
+
+            Path file = archive.resolve("ledger-1/trades-1/2027-01-04.1-20480.messages");
+            byte[] sound = Files.readAllBytes(file);
+            byte[] damaged = sound.clone();
+            damaged[sound.length / 2] ^= 1;
+            for (byte[] bytes : List.of(damaged, new byte[0])) {
+                Files.write(file, bytes);
+                assertThat(Audit.take(tables, TRADES).fault()).contains("a row is missing");
+                archiveThrough(tables, 21_000);
+                assertThat(file).as("with no other ledger").hasBinaryContent(bytes);
+
+                assertThat(mend(tables, peerWith(22_000))).isEmpty();
+                assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
+                archiveThrough(tables, 21_000);
+                assertThat(file).hasBinaryContent(sound);
+                assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isZero();
+            }
+        }
+    }
+
+    @Test
+    void rowsBesideAGapStayUntilItIsFilled(@TempDir Path archive) throws Exception {
+        catchUp(22_000, 9_000, peerWith(5_000));
+        try (Tables tables = archiving(archive)) {
+            archiveThrough(tables, 22_000);
+            assertThat(Audit.take(tables, TRADES)).returns("", Audit::fault).returns(18_000L, Audit::rows);
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isEqualTo(8_192 - 4_000);
+
+            assertThat(mend(tables, peerWith(22_000))).isEmpty();
+            archiveThrough(tables, 22_000);
+            assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isZero();
+        }
+    }
+
+    @Test
+    void anEmptiedDatabaseGetsItsOldRowsFromTheArchive(@TempDir Path archive) throws Exception {
+        postThrough(9_000);
+        try (Tables tables = archiving(archive)) {
+            archiveThrough(tables, 9_000);
+        }
+        try (Connection connection = Database.at(url()).connect()) {
+            for (String table : List.of("trades", "marks", "cursors")) {
+                Sql.update(connection, "DELETE FROM " + table);
+            }
+            connection.commit();
+        }
+        NodeConfig ledger = withArchive(archive);
+
+        assertThat(new Leftovers(ledger, "another", Archive.of(ledger)).read(TRADES, 0).unanswered())
+                .contains("another cluster's");
+        catchUp(9_000, 8_192, new Leftovers(ledger, CLUSTER, Archive.of(ledger)));
+        assertThat(audit()).isEqualTo(whole(9_000));
+    }
+
+    private NodeConfig withArchive(Path archive) {
+        return new NodeConfig(
+                "ledger-1",
+                NodeConfig.LEDGER,
+                new Address("", 0),
+                archive,
+                64,
+                url(),
+                NodeConfig.Ports.NONE,
+                Optional.of(new NodeConfig.Archive(archive, 1)));
+    }
+
+    private Tables archiving(Path archive) {
+        return new Tables(Database.of(withArchive(archive)), CLUSTER);
+    }
+
+    private static void archiveThrough(Tables tables, long lastId) throws IOException, SQLException {
+        var archiver = new Archiver(tables, tables.database().archive(), CLUSTER);
+        var days = new TreeMap<>(Map.of(lastId, LocalDate.parse("2027-01-04")));
+        for (int files = 0; archiver.step(TRADES, days); files++) {
+            assertThat(files).isLessThan(3);
+        }
     }
 
     @Test

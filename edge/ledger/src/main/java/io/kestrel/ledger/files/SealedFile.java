@@ -41,6 +41,10 @@ public final class SealedFile implements AutoCloseable {
         length = size - (size + PAGE_BYTES - 1) / PAGE_BYTES * Integer.BYTES;
     }
 
+    long length() {
+        return length;
+    }
+
     public <T> T trailer(Codec<T> codec) throws IOException {
         DirectBuffer end = read(length - END_BYTES, END_BYTES);
         long start = end.getLong(0, ORDER);

@@ -61,12 +61,34 @@ public final class Sealer implements AutoCloseable {
         end.putLong(Long.BYTES, SealedFile.FORMAT, ORDER);
         write(trailer);
         write(end);
+        finish();
+    }
+
+    private void finish() throws IOException {
         if (filled % PAGE_BYTES != 0) {
             endPage();
         }
         flush();
         Files.move(unfinished, path, StandardCopyOption.ATOMIC_MOVE);
         syncFolder(requireNonNull(path.getParent()));
+    }
+
+    /** Copies a sealed file, page for page. */
+    public static void copy(Path from, Path to) throws IOException {
+        try (SealedFile file = new SealedFile(from);
+                Sealer copy = new Sealer(to)) {
+            while (copy.position < file.length()) {
+                copy.write(file.read(copy.position, (int) Math.min(file.length() - copy.position, 16 * DATA_BYTES)));
+            }
+            copy.finish();
+        }
+    }
+
+    /** One that only this user can open, and that outlasts a power cut. */
+    public static void makeFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            syncFolder(requireNonNull(PrivateFiles.folder(folder).toAbsolutePath().getParent()));
+        }
     }
 
     public static void syncFolder(Path folder) throws IOException {

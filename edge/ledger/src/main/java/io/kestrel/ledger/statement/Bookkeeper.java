@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * still while nothing but trades happen. It and every reader check the guess against each later change.
  */
 public final class Bookkeeper {
-    /** So many events fill a volume. A restart goes through them again, as does a reader of a stopped ledger. */
-    public static final int VOLUME_EVENTS = 1 << 19;
-
     /** Readers wait while the outline takes in so many. */
     private static final int CHANGES_AT_ONCE = 16_384;
 
@@ -48,13 +45,13 @@ public final class Bookkeeper {
 
     private boolean idle;
 
-    /** New volumes go to the first folder. The record must be one ledger's, or as steady. */
+    /** New volumes go to the first folder, and have so many events at most. A second folder is the archive. */
     public Bookkeeper(List<Path> folders, int group, int volumeEvents, RecordSource record) {
         this.folders = folders;
         this.group = group;
         this.volumeEvents = volumeEvents;
         this.record = record;
-        shelf = new Shelf(group);
+        shelf = new Shelf(folders, group);
     }
 
     public Shelf shelf() {
@@ -169,7 +166,7 @@ public final class Bookkeeper {
             }
         }
         shelf.withdraw();
-        Volumes.deleteAfter(number, folders, group);
+        shelf.deleteAfter(number);
         lastSoundVolume = Integer.MAX_VALUE;
         lastSoundTradeId = Long.MAX_VALUE;
         absences.clear();

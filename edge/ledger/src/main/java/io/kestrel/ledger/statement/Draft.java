@@ -16,6 +16,9 @@ final class Draft {
 
     static final long DAY_MS = 86_400_000;
 
+    /** On average. A fill has half as many. */
+    private static final int MOST_BYTES_AN_EVENT = 60;
+
     private final Writer events = new Writer();
 
     /** An account in the high half of each, and an event's offset in the low. */
@@ -75,6 +78,10 @@ final class Draft {
 
     Snapshot snapshot() {
         return new Snapshot(this);
+    }
+
+    boolean isFull(int mostEvents) {
+        return count >= mostEvents || events.length() >= MOST_BYTES_AN_EVENT * mostEvents;
     }
 
     /** Counts the changes that it did not keep too. */

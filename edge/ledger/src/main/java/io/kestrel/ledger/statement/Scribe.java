@@ -155,7 +155,7 @@ final class Scribe implements Replay.Visitor {
         Accounts latest = replay.latestAccounts();
         boolean endsDay = draft.isOverAt(timeMs);
         if (endsDay
-                || draft.count() >= volumeEvents
+                || draft.isFull(volumeEvents)
                 || (latest != null
                         && latest.balances.size() >= HOLDINGS_AN_EVENT * volumeEvents
                         && !replay.needsFunds())) {

@@ -6,13 +6,19 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.statement.Daybook.Catalogue;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +32,11 @@ public final class Shelf {
 
     private static final int MOST_VOLUMES_AN_ANSWER = 256;
 
+    private final List<Path> folders;
     private final int group;
+
+    /** Held while files are moved or deleted, so that none that was taken back turns up in the archive. */
+    private final Object moving = new Object();
 
     /** The lowest volume in which a reader has met damage. */
     private final AtomicInteger damaged = new AtomicInteger(Integer.MAX_VALUE);
@@ -45,13 +55,14 @@ public final class Shelf {
             Outline outline,
             List<Absence> absences) {}
 
-    Shelf(int group) {
+    Shelf(List<Path> folders, int group) {
+        this.folders = folders;
         this.group = group;
     }
 
     /** What a stopped ledger has left in these folders. */
     public static Shelf stored(List<Path> folders, int group) {
-        var shelf = new Shelf(group);
+        var shelf = new Shelf(folders, group);
         try {
             Volumes volumes = Volumes.in(folders, group);
             if (volumes.size() > 0) {
@@ -85,6 +96,35 @@ public final class Shelf {
             }
             throw new KestrelException("the daybook cannot be read: " + e.getMessage(), e);
         }
+    }
+
+    /** The days before this one, in UTC, by their last IDs of the group's trades or changes. */
+    public NavigableMap<Long, LocalDate> daysBefore(LocalDate firstKept, String stream) {
+        Map<Long, Place> ends = new TreeMap<>();
+        summaries()
+                .filter(volume -> volume.latestMs() < firstKept.toEpochDay() * Draft.DAY_MS)
+                .forEach(volume -> ends.put(volume.day(), volume.end()));
+        var days = new TreeMap<Long, LocalDate>();
+        ends.forEach((day, end) -> days.putIfAbsent(
+                stream.equals(Streams.trades(group)) ? end.tradeId() : end.changeId(), LocalDate.ofEpochDay(day)));
+        return days;
+    }
+
+    /** Moves one file of a day before this one to the archive. Returns whether there was any. */
+    public boolean archiveOne(LocalDate firstKept) throws IOException {
+        synchronized (moving) {
+            return Volumes.archiveOne(folders, group, firstKept);
+        }
+    }
+
+    void deleteAfter(int volume) throws IOException {
+        synchronized (moving) {
+            Volumes.deleteAfter(volume, folders, group);
+        }
+    }
+
+    private synchronized Stream<Volume.Summary> summaries() {
+        return state == null ? Stream.of() : state.volumes.summaries();
     }
 
     synchronized void startEdition(int omsGroups, Volumes volumes, Outline outline, List<Absence> absences) {

@@ -34,7 +34,7 @@ final class Volume implements Events, AutoCloseable {
         private static final Codec<Notes> CODEC = Codec.of(Notes.class);
     }
 
-    private record Contents(Summary summary, Section index, Section movements, long notes, int notesBytes) {
+    private record Contents(Place start, Summary summary, Section index, Section movements, long notes, int notesBytes) {
         static final Codec<Contents> CODEC = Codec.of(Contents.class);
     }
 
@@ -51,7 +51,7 @@ final class Volume implements Events, AutoCloseable {
         }
     }
 
-    static void write(Path path, Summary summary, Draft.Snapshot events, Balances movements, Notes notes)
+    static void write(Path path, Place start, Summary summary, Draft.Snapshot events, Balances movements, Notes notes)
             throws IOException {
         try (Sealer file = new Sealer(path)) {
             file.write(events.bytes);
@@ -60,7 +60,7 @@ final class Volume implements Events, AutoCloseable {
             long notesAt = file.position();
             file.write(Notes.CODEC.encode(notes));
             file.seal(Contents.CODEC.encode(
-                    new Contents(summary, index, moved, notesAt, (int) (file.position() - notesAt))));
+                    new Contents(start, summary, index, moved, notesAt, (int) (file.position() - notesAt))));
         }
     }
 
@@ -75,6 +75,11 @@ final class Volume implements Events, AutoCloseable {
             section.add(account, steps.view());
         }
         return section.finish();
+    }
+
+    /** The end of the volume before it. */
+    Place start() {
+        return contents.start;
     }
 
     Summary summary() {

@@ -3,21 +3,22 @@ package io.kestrel.ledger.statement;
 import io.kestrel.ledger.files.SealedFile;
 import io.kestrel.ledger.files.Sealer;
 import io.kestrel.ledger.files.Section;
-import io.kestrel.platform.real.PrivateFiles;
 import io.kestrel.protocol.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -32,20 +33,24 @@ final class Volumes {
     private static final String DAILY = "balances";
     private static final String INTERIM = "interim";
     private static final Pattern NAME = Pattern.compile(".*\\.([0-9]{9})\\.(" + VOLUME + "|" + DAILY + "|" + INTERIM + ")");
-    private static final Codec<Section> TABLE = Codec.of(Section.class);
 
     private static final int ROWS_FOR_EACH_OF_A_TABLE = 8;
     private static final int MOST_VOLUMES_A_TABLE = 64;
 
-    private final Path folder;
+    private final List<Path> folders;
     private final List<Shelved> all;
 
-    private record Shelved(Volume.Summary summary, Path path, long rows, @Nullable Table table) {}
+    private record Shelved(Volume.Summary summary, long rows, @Nullable Table table) {}
 
-    private record Table(Path path, long rows) {
-        boolean isInterim() {
-            return path.toString().endsWith(INTERIM);
-        }
+    private record Table(String kind, long rows) {}
+
+    private record TableContents(Place end, Section rows) {
+        static final Codec<TableContents> CODEC = Codec.of(TableContents.class);
+    }
+
+    @FunctionalInterface
+    private interface Opener<T> {
+        T open(Path path) throws IOException;
     }
 
     /** A volume, or the table after it, cannot be read. */
@@ -66,39 +71,65 @@ final class Volumes {
         boolean take(long holding, DirectBuffer sum) throws IOException;
     }
 
-    private Volumes(Path folder, List<Shelved> all) {
-        this.folder = folder;
+    private Volumes(List<Path> folders, List<Shelved> all) {
+        this.folders = folders;
         this.all = all;
     }
 
-    /** As far as they can be read without a break. New ones go to the first of the folders. */
+    /** As far as they can be read, and follow each other. New ones go to the first of the folders. */
     static Volumes in(List<Path> folders, int group) throws IOException {
-        Map<Integer, Path> volumes = new HashMap<>();
-        Map<Integer, Path> tables = new HashMap<>();
-        for (Path path : files(folders, group)) {
-            Matcher name = NAME.matcher(path.toString());
-            if (name.matches()) {
-                (name.group(2).equals(VOLUME) ? volumes : tables).putIfAbsent(Integer.valueOf(name.group(1)), path);
-            }
-        }
+        Map<Integer, List<Path>> found = files(folders, group).stream().collect(Collectors.groupingBy(Volumes::numberOf));
         List<Shelved> all = new ArrayList<>();
-        for (Path path = volumes.get(1); path != null; path = volumes.get(all.size() + 1)) {
-            try (Volume volume = new Volume(path)) {
-                all.add(new Shelved(volume.summary(), path, volume.holdingsMoved(), table(tables.get(all.size() + 1))));
-            } catch (IOException damaged) {
-                break;
+        var volumes = new Volumes(folders.stream().map(folder -> folderOf(folder, group)).toList(), all);
+        try {
+            for (Path path = ofKind(VOLUME, found.get(1)); path != null; path = ofKind(VOLUME, found.get(all.size() + 1))) {
+                try (Volume volume = new Volume(path)) {
+                    if (!volume.start().equals(volumes.end())) {
+                        break;
+                    }
+                    Table table = tableAfter(volume.summary(), found.get(all.size() + 1));
+                    all.add(new Shelved(volume.summary(), volume.holdingsMoved(), table));
+                }
             }
+        } catch (IOException damaged) {
+            // It is written again, with all that follow.
         }
-        return new Volumes(folderOf(folders.get(0), group), all);
+        return volumes;
     }
 
-    private static @Nullable Table table(@Nullable Path path) throws IOException {
-        if (path == null) {
-            return null;
+    private static @Nullable Path ofKind(String kind, @Nullable List<Path> paths) {
+        return paths == null
+                ? null
+                : paths.stream().filter(path -> path.toString().endsWith(kind)).findFirst().orElse(null);
+    }
+
+    private static @Nullable Table tableAfter(Volume.Summary volume, @Nullable List<Path> paths) throws IOException {
+        for (String kind : List.of(DAILY, INTERIM)) {
+            Path path = ofKind(kind, paths);
+            if (path != null) {
+                try (SealedFile file = new SealedFile(path)) {
+                    TableContents contents = file.trailer(TableContents.CODEC);
+                    return contents.end.equals(volume.end()) ? new Table(kind, contents.rows.keys()) : null;
+                }
+            }
         }
-        try (SealedFile file = new SealedFile(path)) {
-            return new Table(path, file.trailer(TABLE).keys());
+        return null;
+    }
+
+    /** Moves one file of a day before this one from the first folder to the second. Returns whether there was any. */
+    static boolean archiveOne(List<Path> folders, int group, LocalDate firstKept) throws IOException {
+        Optional<Path> old = files(folders.subList(0, 1), group).stream()
+                .filter(path -> numberOf(path) > 0 && !path.toString().endsWith(INTERIM))
+                .filter(path -> path.getFileName().toString().compareTo(firstKept.toString()) < 0)
+                .findAny();
+        if (old.isPresent()) {
+            Path archive = folderOf(folders.get(1), group);
+            Sealer.makeFolder(folders.get(1));
+            Sealer.makeFolder(archive);
+            Sealer.copy(old.get(), archive.resolve(old.get().getFileName()));
+            Files.deleteIfExists(old.get());
         }
+        return old.isPresent();
     }
 
     /** Deletes the files of later volumes, the last first, so that a crash leaves none that follows a break. */
@@ -149,7 +180,7 @@ final class Volumes {
     }
 
     Volume open(int number) throws IOException {
-        return new Volume(all.get(number - 1).path);
+        return open(summary(number), VOLUME, Volume::new);
     }
 
     Volume.Notes notes(int number) throws Damage {
@@ -161,19 +192,16 @@ final class Volumes {
     }
 
     Volumes through(int number) {
-        return new Volumes(folder, all.subList(0, number));
+        return new Volumes(folders, all.subList(0, number));
     }
 
     Volumes with(Volume.Summary summary, Draft.Snapshot events, Balances movements, Volume.Notes notes)
             throws IOException {
-        if (!Files.isDirectory(folder)) {
-            PrivateFiles.folder(folder);
-        }
-        Path path = pathOf(summary, VOLUME);
-        Volume.write(path, summary, events, movements, notes);
+        Sealer.makeFolder(folders.get(0));
+        Volume.write(pathOf(summary, VOLUME), end(), summary, events, movements, notes);
         List<Shelved> more = new ArrayList<>(all);
-        more.add(new Shelved(summary, path, movements.size(), null));
-        return new Volumes(folder, more);
+        more.add(new Shelved(summary, movements.size(), null));
+        return new Volumes(folders, more);
     }
 
     /** Writes the balances after the last volume if they are due. Of the interim ones, the one before stays for its readers. */
@@ -186,26 +214,26 @@ final class Volumes {
             return this;
         }
         Shelved last = all.get(size() - 1);
-        Path path = pathOf(last.summary, endsDay ? DAILY : INTERIM);
+        String kind = endsDay ? DAILY : INTERIM;
         List<Shelved> next = new ArrayList<>(all);
-        try (Sealer file = new Sealer(path)) {
+        try (Sealer file = new Sealer(pathOf(last.summary, kind))) {
             var section = new Section.Builder(file);
             sum(size(), 0, (holding, sum) -> {
                 section.add(holding, sum);
                 return true;
             });
             Section written = section.finish();
-            file.seal(TABLE.encode(written));
-            next.set(size() - 1, new Shelved(last.summary, last.path, last.rows, new Table(path, written.keys())));
+            file.seal(TableContents.CODEC.encode(new TableContents(end(), written)));
+            next.set(size() - 1, new Shelved(last.summary, last.rows, new Table(kind, written.keys())));
         }
         for (int i = 0; i < size() - parts.size(); i++) {
             Shelved old = all.get(i);
-            if (old.table != null && old.table.isInterim()) {
-                Files.deleteIfExists(old.table.path);
-                next.set(i, new Shelved(old.summary, old.path, old.rows, null));
+            if (old.table != null && old.table.kind.equals(INTERIM)) {
+                Files.deleteIfExists(pathOf(old.summary, INTERIM));
+                next.set(i, new Shelved(old.summary, old.rows, null));
             }
         }
-        return new Volumes(folder, next);
+        return new Volumes(folders, next);
     }
 
     /** Gives the balances at a volume's end that are not zero, in the order of holdings. */
@@ -240,14 +268,14 @@ final class Volumes {
         }
     }
 
-    private static Section.Cursor cursorOf(Shelved part, long fromHolding, List<AutoCloseable> open)
+    private Section.Cursor cursorOf(Shelved part, long fromHolding, List<AutoCloseable> open)
             throws IOException {
         if (part.table != null) {
-            var file = new SealedFile(part.table.path);
+            SealedFile file = open(part.summary, part.table.kind, SealedFile::new);
             open.add(file);
-            return file.trailer(TABLE).from(file, fromHolding);
+            return file.trailer(TableContents.CODEC).rows.from(file, fromHolding);
         }
-        var volume = new Volume(part.path);
+        Volume volume = open(part.summary.number());
         open.add(volume);
         return volume.movementsFrom(fromHolding);
     }
@@ -263,8 +291,21 @@ final class Volumes {
         return all.subList(first - 1, number);
     }
 
+    private Place end() {
+        return all.isEmpty() ? Place.START : summary(size()).end();
+    }
+
+    /** A file may move to the archive at any moment. */
+    private <T> T open(Volume.Summary volume, String kind, Opener<T> opener) throws IOException {
+        try {
+            return opener.open(pathOf(volume, kind));
+        } catch (NoSuchFileException e) {
+            return opener.open(folders.get(folders.size() - 1).resolve(pathOf(volume, kind).getFileName()));
+        }
+    }
+
     private Path pathOf(Volume.Summary volume, String kind) {
-        return folder.resolve(
+        return folders.get(0).resolve(
                 String.format(Locale.ROOT, "%s.%09d.%s", LocalDate.ofEpochDay(volume.day()), volume.number(), kind));
     }
 }
