@@ -66,6 +66,17 @@ class ClusterFileTest {
     }
 
     @Test
+    void aLedgersArchiveIsReadAndWritten() {
+        String ledger = "[[node]]\nname = 'ledger-1'\ngroup = 'ledger'\naddress = '127.0.0.1:7003'\narchive_dir = 'old'\n";
+
+        ClusterConfig config = ClusterFile.parse(TEXT + ledger, FILE);
+
+        assertThat(config.node("ledger-1").archive()).contains(new NodeConfig.Archive(Path.of("/etc/kestrel/old"), 30));
+        assertThat(ClusterFile.parse(ClusterFile.write(config, Path.of("/etc/kestrel")), FILE))
+                .isEqualTo(config);
+    }
+
+    @Test
     void readsAWindowsFileTheSame() {
         assertThat(ClusterFile.parse("\uFEFF" + TEXT.replace("\n", "\r\n"), FILE))
                 .isEqualTo(ClusterFile.parse(TEXT, FILE));
@@ -87,6 +98,8 @@ class ClusterFileTest {
             :7002                | :70000                | :17: address: must be HOST:PORT
             :7002"               | :7002" ~data_dir="."    | :18: data_dir: must be apart from this file
             :7002"               | :7002" ~data_dir="data" | :18: data_dir: overlaps that of oms-1-a
+            :7002"               | :7002" ~archive_dir="a" | :18: archive_dir: only a ledger has an archive
+            :7002"               | :7002" ~archive_after_days=1 | :18: archive_after_days: needs an archive_dir
             """)
     void namesTheLineKeyAndCause(String right, String wrong, String error) {
         assertThatThrownBy(() -> ClusterFile.parse(TEXT.replace(right, wrong.replace('~', '\n')), FILE))

@@ -1,0 +1,78 @@
+# The daybook: a statement that costs what it reads
+
+## The problem
+
+A statement replayed the record from its start, in the reader. One account's took 13 s at 1.8 million trades and 208 s at 30 million, which is 15
+minutes of peak. With a million funded accounts and few trades it took 22 to 151 s, because every deposit was read twice or more.
+
+The roofline is small. An account of a million has some 60 of 30 million trades, so its day is 60 page reads, and one look-up for each file
+that might have one. The command's own start, about half a second, should be nearly all of it.
+
+## Where the index goes
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not, or why |
+| --- | --- |
+| SQL indexes on `buyer` and `seller`, and a table of balances | Two random B-tree writes and four updates for each trade, in a transaction that holds the trim. Rows found by an index cannot be checked without the 4,095 around them. And SQL does not know the order in which a group applied things |
+| PostgreSQL's partitions by day | The ledger would need the right to create tables every day, and SQLite has none. The key already keeps a day's rows together |
+| An index of each stream by account, with the reader replaying what it finds | It says nothing of a maker's fill in another group's stream, or of where a midnight falls, and the opening balance still needs a replay |
+| The ledger works out statements itself | The proofs rest on asking every ledger, and on reading stopped ones. There would be two judges |
+| **The ledger runs the reader's own `Replay`, and keeps its events in sealed files with an index. The reader plays one account's back through the same `Replay`** | Sequential writes, off the posting thread, and no schema changes, so there is nothing to migrate or to grant. Every rule is still written once |
+
+The daybook is never the authority. Whatever was hard in [statements](statements.md), which is gaps, openings and records without marks, is in volumes that are
+marked as not playable. The reader replays the rows there, with its own view of which ledgers answer, and goes back into the daybook after the opening.
+
+## Days in any zone
+
+A day ends before the first entry that is dated at or after midnight, unless a later closing overrules that date. So a cut cannot be stored: the zone is the
+reader's, and the closing may come a year later. Instead every event that could be a first is a *landmark*, which all readers get. That is each one that
+lowers the earliest time seen in its minute since the last closing, and the next change, which proves it. It comes to about 1,440 a day. A zone with odd seconds goes without the daybook.
+
+## Balances
+
+Keeping all balances in the ledger's heap would take over 1 GiB for 10 million accounts, and running out of it stops the process that holds the trim. So a volume has only
+what it adds to each holding, and tables of whole balances are merged from files: at a day's end, and whenever the volumes since the last one have eight times its rows.
+
+## The one guess
+
+A trade is in its place only once a later change is posted, and a busy venue may have no change for hours.
+
+| Option | Outcome |
+| --- | --- |
+| Wait for a change | The first statement of the day replays the whole day |
+| The ledger asks for closings | A closing is two clocks agreeing, and a ledger shares its host's clock with order management |
+| **Assume that no change precedes trades that were posted a step ago, and check each later change** | Built. The ledger takes volumes back, and a reader that notices first stops short of them |
+
+Makers' fills are not guessed at. The daybook waits until every other group has passed the result.
+
+## What went wrong on the way
+
+`StatementOrderTest` runs real machines under wrong clocks, lets a daybook follow streams that lag at random, and compares its statements with the rows'. It found both of these in its first run.
+
+- **The guess reached further than its ID.** Before an own trade is applied, the makers' fills that precede it are. If the replay then had to wait, those fills had been placed on the word of a
+  trade that was not counted, and a late withdrawal came after a fill that it had preceded. A place now names the last trade that was *seen*.
+- **Being cleverer than the reader.** A result that is the group's own trade needs no proof from others, and the daybook skipped it. That is true, but today's statement then stopped at another entry than it did from the rows.
+
+By reading, one more: a played day was first proved with the results of its volume's end. That could fail a closed day while order management was down, so the results at each landmark are stored.
+
+## Old days
+
+Files take the place of rows span by span, between two marks, so the database's own checksums vouch for them. There is no column that says how far the archive goes: a span
+whose rows are missing is looked for in the files, and one that is in neither is damage, which the mender fetches and the archiver moves again. So a crash at any
+step, an old copy of the database and a lost file all need no code of their own. The cost is that storage which is away for long has its rows fetched back.
+
+## Paying for it
+
+The daybook's work had to come out of posting. A million rows into SQLite, as the thread's processor time in microseconds, in two rounds on a machine with a load average of 25:
+
+| Statement of 128 rows | First | Second |
+| --- | --- | --- |
+| `INSERT ... SELECT` from `VALUES`, 15 values bound, as before | 2.69 | 2.18 |
+| The same with 512 rows | 2.00 | 2.80 |
+| `INSERT ... VALUES`, 15 bound | 2.34 | 1.78 |
+| The same with pages of 16 KiB | 2.33 | 1.94 |
+| Small columns packed into 9 values, and unpacked in SQL | 2.08 | 1.64 |
+| **`INSERT ... VALUES`, with the generation and the fees not bound for each row** | 1.84 | 1.52 |
+
+The last was built, for any of those columns that all rows of a batch share. PostgreSQL gets trades by binary `COPY` in place of `unnest`, and changes in statements of many rows.
