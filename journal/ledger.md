@@ -64,7 +64,7 @@ index but the key, and no running balance, as either would add a random write to
 
 They are worked out by the reader from the checked pieces, not by SQL in the ledger. That works when groups are placed
 on different ledgers, and `verify` runs the same code, so its equality with the cluster covers the statement's sums.
-The cost is a pass over all history. Stored daily balances would end that, and are not built.
+The cost was a pass over all history, which [the daybook](daybook.md) has ended.
 
 [statements.md](statements.md) has their order and the end of a day.
 

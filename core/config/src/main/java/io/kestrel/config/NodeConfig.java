@@ -14,7 +14,14 @@ import java.util.stream.IntStream;
  * @param jdbcUrl a ledger's database, or empty for SQLite in its data folder
  */
 public record NodeConfig(
-        String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports, Optional<Archive> archive) {
+        String name,
+        String group,
+        Address address,
+        Path dataDir,
+        int heapMib,
+        String jdbcUrl,
+        Ports ports,
+        Optional<Archive> archive) {
     public static final String GATEWAY = "gateway";
     public static final String LEDGER = "ledger";
     public static final String FEED = "feed";

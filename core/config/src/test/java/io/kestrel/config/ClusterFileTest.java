@@ -67,7 +67,8 @@ class ClusterFileTest {
 
     @Test
     void aLedgersArchiveIsReadAndWritten() {
-        String ledger = "[[node]]\nname = 'ledger-1'\ngroup = 'ledger'\naddress = '127.0.0.1:7003'\narchive_dir = 'old'\n";
+        String ledger =
+                "[[node]]\nname = 'ledger-1'\ngroup = 'ledger'\naddress = '127.0.0.1:7003'\narchive_dir = 'old'\n";
 
         ClusterConfig config = ClusterFile.parse(TEXT + ledger, FILE);
 

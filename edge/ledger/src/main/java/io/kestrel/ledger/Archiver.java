@@ -63,8 +63,13 @@ record Archiver(Tables tables, Archive archive, String cluster) {
     }
 
     private void move(String stream, Archive.Part part) throws IOException, SQLException {
-        archive.write(cluster, stream, part, id -> span(stream, id)
-                .orElseThrow(() -> new SQLException("the rows of " + stream + " after ID " + id + " have gone")));
+        archive.write(
+                cluster,
+                stream,
+                part,
+                id -> span(stream, id)
+                        .orElseThrow(
+                                () -> new SQLException("the rows of " + stream + " after ID " + id + " have gone")));
         for (long id = part.afterId(); id < part.lastId(); id += Marks.SPAN) {
             long afterId = id;
             if (!tables.in(stream, posted -> posted.isArchived(afterId))) {

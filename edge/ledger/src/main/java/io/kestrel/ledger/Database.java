@@ -56,7 +56,8 @@ abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
 
     abstract Schema schema();
 
-    abstract BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns) throws SQLException;
+    abstract BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns)
+            throws SQLException;
 
     /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. */
     abstract String server(Connection connection) throws SQLException;

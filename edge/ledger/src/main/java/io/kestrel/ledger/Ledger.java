@@ -111,7 +111,9 @@ public final class Ledger {
             }
             posting.notices().forEach(notice -> notices.add(stream + ": " + notice));
         });
-        Stream.of(hazard, daybookTrouble, archiveTrouble).filter(notice -> !notice.isEmpty()).forEach(notices::add);
+        Stream.of(hazard, daybookTrouble, archiveTrouble)
+                .filter(notice -> !notice.isEmpty())
+                .forEach(notices::add);
         if (!notices.isEmpty()) {
             troubles.add(NOTICE + String.join("; ", notices));
         }

@@ -42,7 +42,9 @@ final class Leftovers implements RecordSource {
     /** A file that cannot be read may have anything, like a ledger that does not answer. */
     @Override
     public Piece read(String stream, long afterId) {
-        return new Copies(Stream.concat(Stream.of(archive.source(cluster)), files().stream().map(this::sourceOf))
+        return new Copies(Stream.concat(
+                                Stream.of(archive.source(cluster)),
+                                files().stream().map(this::sourceOf))
                         .toList())
                 .read(stream, afterId);
     }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** What has just been posted of one stream, so that the daybook need not read it back from the rows. For any thread. */
 final class RecentBlocks {
     /** With the usual heap, a second of the highest rate. */
-    private static final long MOST_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+    private static final long MOST_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
     /** Counted for each block, so that small ones are bounded too. */
     private static final int BLOCK_BYTES = 16 << 10;

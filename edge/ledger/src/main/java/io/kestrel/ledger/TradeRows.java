@@ -60,9 +60,10 @@ final class TradeRows implements Rows {
     TradeRows(Connection connection, Database database, int omsGroup) throws SQLException {
         this.omsGroup = omsGroup;
         insert = database.bulkInsert(connection, "trades", COLUMNS);
-        select = connection.prepareStatement(
-                "SELECT " + Column.namesOf(COLUMNS.subList(0, COLUMNS.size() - 1)).replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
-                        + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? AND " + EXACT + " ORDER BY id");
+        select = connection.prepareStatement("SELECT "
+                + Column.namesOf(COLUMNS.subList(0, COLUMNS.size() - 1))
+                        .replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
+                + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? AND " + EXACT + " ORDER BY id");
     }
 
     @Override

@@ -115,7 +115,8 @@ abstract class MendingContract extends PostingContract {
         postThrough(22_000);
         try (Tables tables = archiving(archive)) {
             archiveThrough(tables, 21_000);
-            assertThat(tables.<Long>in(TRADES, posted -> posted.firstRowAfter(0))).isEqualTo(20_481);
+            assertThat(tables.<Long>in(TRADES, posted -> posted.firstRowAfter(0)))
+                    .isEqualTo(20_481);
             assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
 
             Path file = archive.resolve("ledger-1/trades-1/2027-01-04.1-20480.messages");
@@ -132,7 +133,8 @@ abstract class MendingContract extends PostingContract {
                 assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
                 archiveThrough(tables, 21_000);
                 assertThat(file).hasBinaryContent(sound);
-                assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isZero();
+                assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+                        .isZero();
             }
         }
     }
@@ -143,12 +145,14 @@ abstract class MendingContract extends PostingContract {
         try (Tables tables = archiving(archive)) {
             archiveThrough(tables, 22_000);
             assertThat(Audit.take(tables, TRADES)).returns("", Audit::fault).returns(18_000L, Audit::rows);
-            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isEqualTo(8_192 - 4_000);
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+                    .isEqualTo(8_192 - 4_000);
 
             assertThat(mend(tables, peerWith(22_000))).isEmpty();
             archiveThrough(tables, 22_000);
             assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
-            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480))).isZero();
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+                    .isZero();
         }
     }
 
@@ -166,7 +170,9 @@ abstract class MendingContract extends PostingContract {
         }
         NodeConfig ledger = withArchive(archive);
 
-        assertThat(new Leftovers(ledger, "another", Archive.of(ledger)).read(TRADES, 0).unanswered())
+        assertThat(new Leftovers(ledger, "another", Archive.of(ledger))
+                        .read(TRADES, 0)
+                        .unanswered())
                 .contains("another cluster's");
         catchUp(9_000, 8_192, new Leftovers(ledger, CLUSTER, Archive.of(ledger)));
         assertThat(audit()).isEqualTo(whole(9_000));

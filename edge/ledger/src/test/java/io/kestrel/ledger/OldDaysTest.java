@@ -79,7 +79,8 @@ class OldDaysTest {
         List<Object> expected = secondDay(history, List.of());
 
         try (var connections = new Connections(keys.issue(new Identity(Scope.NODE, "test", 1)), Tls.NONE);
-                EventLoop loop = EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace)) {
+                EventLoop loop =
+                        EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace)) {
             var none = new Ledger.Revocations(key -> false, () -> true);
             loop.call(() -> new Ledger(loop, config, node.name(), bus(), connections::node, none));
             NodeClient running = connections.node(node.member());

@@ -48,7 +48,11 @@ class LedgerTest {
                     "a trim without ledger-3",
                     status -> status.stream(TRADES).orElseThrow().trimmedId() == 2);
 
-            IoUtil.delete(dir.resolve("data/ledger-1").toFile(), false);
+            // All at once, since the ledger makes a new file as soon as it misses the old.
+            IoUtil.delete(
+                    Files.move(dir.resolve("data/ledger-1"), dir.resolve("gone"))
+                            .toFile(),
+                    false);
             local.awaitStatus(
                     "a notice", status -> status.node("ledger-1").note().contains("went back from ID 2 to 0"));
             awaitPosted(local, "ledger-1", 2);

@@ -87,7 +87,8 @@ public final class Sealer implements AutoCloseable {
     /** One that only this user can open, and that outlasts a power cut. */
     public static void makeFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
-            syncFolder(requireNonNull(PrivateFiles.folder(folder).toAbsolutePath().getParent()));
+            syncFolder(
+                    requireNonNull(PrivateFiles.folder(folder).toAbsolutePath().getParent()));
         }
     }
 

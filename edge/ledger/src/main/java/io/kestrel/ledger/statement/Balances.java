@@ -86,7 +86,9 @@ final class Balances {
         long last = -1;
         for (long holding : RadixSort.sorted(holdings, 0)) {
             if (holding != last) {
-                section.add(holding, sum.set(wrapped.get(holding), wraps.get(holding)).encode());
+                section.add(
+                        holding,
+                        sum.set(wrapped.get(holding), wraps.get(holding)).encode());
             }
             last = holding;
         }

@@ -101,20 +101,24 @@ public final class Bookkeeper {
         seenIds = ids;
         long tradeId = ids.get(group - 1);
         long changeId = ids.get(omsGroups + group - 1);
-        if (scribe != null && (tradeId < scribe.place().tradeId() || changeId < scribe.place().changeId())) {
+        if (scribe != null
+                && (tradeId < scribe.place().tradeId()
+                        || changeId < scribe.place().changeId())) {
             startOver();
         }
         Scribe writing = scribe == null ? load(omsGroups) : scribe;
         if (writing == null || !extendOutlines(writing, ids)) {
             return;
         }
-        shelf.setLag(tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
+        shelf.setLag(
+                tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
         boolean quiet = !before.isEmpty() && before.get(omsGroups + group - 1) == changeId;
         if (!writing.advance(quiet ? Math.min(tradeId, before.get(group - 1)) : 0)) {
             // Its volumes so far stand, and are what a reader gets meanwhile.
             scribe = null;
         }
-        shelf.setLag(tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
+        shelf.setLag(
+                tradeId + changeId - writing.place().tradeId() - writing.place().changeId());
         idle = ids.equals(before);
     }
 
@@ -125,7 +129,8 @@ public final class Bookkeeper {
                 id = outline.lastChangeId;
                 synchronized (outline.group == group ? shelf : outline) {
                     long lowestTradeId = outline.extend(this::read, ids.get(outline.group - 1), CHANGES_AT_ONCE);
-                    if (outline.group == group && lowestTradeId < writing.place().seenTradeId()) {
+                    if (outline.group == group
+                            && lowestTradeId < writing.place().seenTradeId()) {
                         lastSoundTradeId = lowestTradeId;
                         startOver();
                         return false;
@@ -151,8 +156,10 @@ public final class Bookkeeper {
             Volume.Summary volume = volumes.summary(number);
             if (volume.resumable() && volume.end().seenTradeId() <= lastSoundTradeId) {
                 Volume.Notes found = volumes.notes(number);
-                Optional<Position> change = record.positionAt(Streams.changes(group), found.change().id());
-                Optional<Position> trade = record.positionAt(Streams.trades(group), found.trade().id());
+                Optional<Position> change =
+                        record.positionAt(Streams.changes(group), found.change().id());
+                Optional<Position> trade =
+                        record.positionAt(Streams.trades(group), found.trade().id());
                 if (change.isEmpty() || trade.isEmpty()) {
                     return null;
                 }
@@ -171,7 +178,8 @@ public final class Bookkeeper {
         lastSoundTradeId = Long.MAX_VALUE;
         absences.clear();
         absences.addAll(notes == null ? List.of() : notes.absences());
-        scribe = new Scribe(this::read, group, omsGroups, volumeEvents, shelf, absences, volumes.through(number), notes);
+        scribe =
+                new Scribe(this::read, group, omsGroups, volumeEvents, shelf, absences, volumes.through(number), notes);
         return scribe;
     }
 

@@ -96,7 +96,8 @@ public final class DailyStatement {
             }
             boolean last = !refusal.isEmpty() || closings == MOST_CLOSINGS;
             // A group that has closed in the same second does not do so again.
-            boolean fresh = reading.outlines.stream().allMatch(group -> group.hasClosedSince(first.get(group.group - 1)));
+            boolean fresh =
+                    reading.outlines.stream().allMatch(group -> group.hasClosedSince(first.get(group.group - 1)));
             Attempt attempt = writeUnlessInDoubt(reading, account, last || fresh);
             String cause = attempt.doubt + (refusal.isEmpty() ? "" : "; " + refusal);
             if (attempt.written) {

@@ -134,7 +134,11 @@ final class Draft {
 
     void addSettled(long matchingGroup, long resultId) {
         index(Events.LANDMARKS);
-        events.u8(Events.SETTLED).beginMessage().varint(matchingGroup).varint(resultId).endMessage();
+        events.u8(Events.SETTLED)
+                .beginMessage()
+                .varint(matchingGroup)
+                .varint(resultId)
+                .endMessage();
     }
 
     /** See {@link Replay#hasPlacedAll}. */

@@ -56,7 +56,10 @@ interface Events {
     }
 
     private int copy(int offset, int endOffset, Writer out) throws IOException {
-        int count = HEAD_BYTES + (offset + HEAD_BYTES > endOffset ? 0 : read(offset, HEAD_BYTES).getByte(1) & 0xFF);
+        int count = HEAD_BYTES
+                + (offset + HEAD_BYTES > endOffset
+                        ? 0
+                        : read(offset, HEAD_BYTES).getByte(1) & 0xFF);
         if (offset + count > endOffset) {
             throw new KestrelException("no event of the daybook starts at " + offset + " and ends by " + endOffset);
         }

@@ -105,8 +105,8 @@ final class GroupDay implements Replay.Visitor {
         for (Replay other : takers) {
             for (var last : lastResults.entrySet()) {
                 if (!other.hasPassed(last.getKey(), last.getValue())) {
-                    return "no ledger that could be read has posted the trades of oms-" + other.group()
-                            + " through ID " + last.getValue() + " of results-" + last.getKey();
+                    return "no ledger that could be read has posted the trades of oms-" + other.group() + " through ID "
+                            + last.getValue() + " of results-" + last.getKey();
                 }
             }
         }

@@ -91,7 +91,9 @@ final class Period {
     /** Whether, with several groups, it may have a maker's fill that no mark places. */
     boolean mayHaveUnmarkedFills() {
         return unmarked == null
-                || unmarked.entrySet().stream().anyMatch(last -> last.getValue() > included.get(last.getKey().longValue()));
+                || unmarked.entrySet().stream()
+                        .anyMatch(last ->
+                                last.getValue() > included.get(last.getKey().longValue()));
     }
 
     /** A restore's opening says nothing of a matching group that only an earlier generation had. */

@@ -97,7 +97,8 @@ final class Reading {
             Replay replay = replayOf(group, new Replay.Visitor() {});
             Place from = shortcuts.get(group.group - 1).map(Shortcut::end).orElse(Place.START);
             replay.moveTo(
-                    from, from.periods() == 0 ? null : new Accounts(group.periods.get(from.periods() - 1), entry -> {}));
+                    from,
+                    from.periods() == 0 ? null : new Accounts(group.periods.get(from.periods() - 1), entry -> {}));
             replay.runUntil(changeId -> false);
             ends.add(replay);
         }

@@ -219,8 +219,7 @@ final class Replay {
     /** Whether no maker's fill up to this result can still be posted. Ask when the visitor hears of the result. */
     boolean hasMakerFillsThrough(int matchingGroup, long resultId) {
         for (MakerFills fills : makerFills) {
-            if (fills.matchingGroup == matchingGroup
-                    && !fills.isCompleteThrough(resultId)) {
+            if (fills.matchingGroup == matchingGroup && !fills.isCompleteThrough(resultId)) {
                 return false;
             }
         }

@@ -71,8 +71,9 @@ final class Scribe implements Replay.Visitor {
         this.absences = absences;
         this.volumes = volumes;
         outlines = IntStream.rangeClosed(1, omsGroups)
-                .mapToObj(each ->
-                        notes == null ? new Outline(each) : Outline.decode(each, notes.outlines().get(each - 1)))
+                .mapToObj(each -> notes == null
+                        ? new Outline(each)
+                        : Outline.decode(each, notes.outlines().get(each - 1)))
                 .toList();
         Outline own = outlines.get(group - 1);
         replay = new Replay(record, outlines, own, this);

@@ -159,7 +159,9 @@ public final class Shelf {
 
     private State current(long edition, int volume, boolean mayBeHead) {
         State now = current();
-        if (now.edition != edition || volume < 1 || volume > now.volumes.size() + (mayBeHead && now.head != null ? 1 : 0)) {
+        if (now.edition != edition
+                || volume < 1
+                || volume > now.volumes.size() + (mayBeHead && now.head != null ? 1 : 0)) {
             throw new KestrelException("the daybook of oms-" + group + " has been revised, or has no such volume");
         }
         return now;
@@ -217,7 +219,8 @@ public final class Shelf {
         }
         return best == null
                 ? new Daybook.Start(List.of(), Accounts.Names.NONE)
-                : new Daybook.Start(List.of(best), now.volumes.notes(best.number()).names());
+                : new Daybook.Start(
+                        List.of(best), now.volumes.notes(best.number()).names());
     }
 
     /** Whether a time this late counts anywhere between two numbers of closings. */
@@ -253,7 +256,9 @@ public final class Shelf {
             Head head = number > now.volumes.size() ? now.head : null;
             Volume.Summary summary = head == null ? now.volumes.summary(number) : head.summary;
             // Those of the next day are seldom wanted.
-            if (!summary.playable() || (!stretches.isEmpty() && summary.day() > stretches.get(0).volume().day())) {
+            if (!summary.playable()
+                    || (!stretches.isEmpty()
+                            && summary.day() > stretches.get(0).volume().day())) {
                 break;
             }
             int from = stretches.isEmpty() ? Math.max(0, get.offset()) : 0;

@@ -117,7 +117,8 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
     }
 
     /** Plays the volumes that follow one, as far as they can be played, and leaves the replay at their end. */
-    private void playAfter(Volume.Summary first, @Nullable Accounts accounts, Replay replay, Outline outline, int account) {
+    private void playAfter(
+            Volume.Summary first, @Nullable Accounts accounts, Replay replay, Outline outline, int account) {
         replay.takeUp(first.end(), accounts);
         Volume.Summary last = catalogue.last();
         Volume.Summary done = first;

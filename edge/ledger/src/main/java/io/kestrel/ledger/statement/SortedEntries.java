@@ -15,8 +15,8 @@ final class SortedEntries implements AutoCloseable {
     private static final int MOST_IN_MEMORY = 200_000;
 
     /** Groups are read in turn, and an account can be in another one after a restore. */
-    private static final Comparator<Entry> ORDER =
-            Comparator.comparingLong((Entry entry) -> entry.holding()).thenComparingInt(entry -> entry.accounts().period.generation);
+    private static final Comparator<Entry> ORDER = Comparator.comparingLong((Entry entry) -> entry.holding())
+            .thenComparingInt(entry -> entry.accounts().period.generation);
 
     private final LongHashSet holdings = new LongHashSet();
     private final List<Entry> few = new ArrayList<>();

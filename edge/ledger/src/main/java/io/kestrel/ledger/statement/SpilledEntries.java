@@ -37,21 +37,21 @@ final class SpilledEntries implements AutoCloseable {
             accounts.add(entry.accounts());
         }
         Entry.Reason reason = entry.reason().get();
-            insert.setLong(1, holding);
-            insert.setLong(2, entry.timeMs());
-            insert.setInt(3, entry.accounts().period.generation);
-            insert.setLong(4, entry.units());
-            insert.setString(5, reason.kind().name());
-            insert.setString(6, reason.reference());
-            insert.setString(7, reason.instrument());
-            insert.setString(8, reason.price());
-            insert.setString(9, reason.quantity());
-            insert.setString(10, reason.order());
-            insert.setInt(11, accounts.indexOf(entry.accounts()));
-            insert.addBatch();
-            if (++rows % BATCH_ROWS == 0) {
-                insert.executeBatch();
-            }
+        insert.setLong(1, holding);
+        insert.setLong(2, entry.timeMs());
+        insert.setInt(3, entry.accounts().period.generation);
+        insert.setLong(4, entry.units());
+        insert.setString(5, reason.kind().name());
+        insert.setString(6, reason.reference());
+        insert.setString(7, reason.instrument());
+        insert.setString(8, reason.price());
+        insert.setString(9, reason.quantity());
+        insert.setString(10, reason.order());
+        insert.setInt(11, accounts.indexOf(entry.accounts()));
+        insert.addBatch();
+        if (++rows % BATCH_ROWS == 0) {
+            insert.executeBatch();
+        }
     }
 
     @Nullable

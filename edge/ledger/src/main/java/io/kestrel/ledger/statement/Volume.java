@@ -22,7 +22,14 @@ final class Volume implements Events, AutoCloseable {
      * @param changesEnd the offset after its last change, or zero
      */
     record Summary(
-            int number, Place end, boolean resumable, boolean playable, long day, long latestMs, int bytes, int changesEnd) {}
+            int number,
+            Place end,
+            boolean resumable,
+            boolean playable,
+            long day,
+            long latestMs,
+            int bytes,
+            int changesEnd) {}
 
     /** What its writer knew at its end. It had read the changes further than it had replayed them. */
     record Notes(
@@ -34,7 +41,8 @@ final class Volume implements Events, AutoCloseable {
         private static final Codec<Notes> CODEC = Codec.of(Notes.class);
     }
 
-    private record Contents(Place start, Summary summary, Section index, Section movements, long notes, int notesBytes) {
+    private record Contents(
+            Place start, Summary summary, Section index, Section movements, long notes, int notesBytes) {
         static final Codec<Contents> CODEC = Codec.of(Contents.class);
     }
 

@@ -32,7 +32,8 @@ final class Volumes {
     private static final String VOLUME = "volume";
     private static final String DAILY = "balances";
     private static final String INTERIM = "interim";
-    private static final Pattern NAME = Pattern.compile(".*\\.([0-9]{9})\\.(" + VOLUME + "|" + DAILY + "|" + INTERIM + ")");
+    private static final Pattern NAME =
+            Pattern.compile(".*\\.([0-9]{9})\\.(" + VOLUME + "|" + DAILY + "|" + INTERIM + ")");
 
     private static final int ROWS_FOR_EACH_OF_A_TABLE = 8;
     private static final int MOST_VOLUMES_A_TABLE = 64;
@@ -40,7 +41,8 @@ final class Volumes {
     private final List<Path> folders;
     private final List<Shelved> all;
 
-    private record Shelved(Volume.Summary summary, long rows, @Nullable Table table) {}
+    private record Shelved(
+            Volume.Summary summary, long rows, @Nullable Table table) {}
 
     private record Table(String kind, long rows) {}
 
@@ -78,11 +80,15 @@ final class Volumes {
 
     /** As far as they can be read, and follow each other. New ones go to the first of the folders. */
     static Volumes in(List<Path> folders, int group) throws IOException {
-        Map<Integer, List<Path>> found = files(folders, group).stream().collect(Collectors.groupingBy(Volumes::numberOf));
+        Map<Integer, List<Path>> found =
+                files(folders, group).stream().collect(Collectors.groupingBy(Volumes::numberOf));
         List<Shelved> all = new ArrayList<>();
-        var volumes = new Volumes(folders.stream().map(folder -> folderOf(folder, group)).toList(), all);
+        var volumes = new Volumes(
+                folders.stream().map(folder -> folderOf(folder, group)).toList(), all);
         try {
-            for (Path path = ofKind(VOLUME, found.get(1)); path != null; path = ofKind(VOLUME, found.get(all.size() + 1))) {
+            for (Path path = ofKind(VOLUME, found.get(1));
+                    path != null;
+                    path = ofKind(VOLUME, found.get(all.size() + 1))) {
                 try (Volume volume = new Volume(path)) {
                     if (!volume.start().equals(volumes.end())) {
                         break;
@@ -100,7 +106,10 @@ final class Volumes {
     private static @Nullable Path ofKind(String kind, @Nullable List<Path> paths) {
         return paths == null
                 ? null
-                : paths.stream().filter(path -> path.toString().endsWith(kind)).findFirst().orElse(null);
+                : paths.stream()
+                        .filter(path -> path.toString().endsWith(kind))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private static @Nullable Table tableAfter(Volume.Summary volume, @Nullable List<Path> paths) throws IOException {
@@ -210,7 +219,9 @@ final class Volumes {
         Table before = parts.get(0).table;
         long rows = parts.stream().skip(1).mapToLong(Shelved::rows).sum();
         long rowsBefore = before == null ? parts.get(0).rows : before.rows;
-        if (!endsDay && rows < ROWS_FOR_EACH_OF_A_TABLE * Math.max(1, rowsBefore) && parts.size() < MOST_VOLUMES_A_TABLE) {
+        if (!endsDay
+                && rows < ROWS_FOR_EACH_OF_A_TABLE * Math.max(1, rowsBefore)
+                && parts.size() < MOST_VOLUMES_A_TABLE) {
             return this;
         }
         Shelved last = all.get(size() - 1);
@@ -268,8 +279,7 @@ final class Volumes {
         }
     }
 
-    private Section.Cursor cursorOf(Shelved part, long fromHolding, List<AutoCloseable> open)
-            throws IOException {
+    private Section.Cursor cursorOf(Shelved part, long fromHolding, List<AutoCloseable> open) throws IOException {
         if (part.table != null) {
             SealedFile file = open(part.summary, part.table.kind, SealedFile::new);
             open.add(file);
@@ -300,12 +310,14 @@ final class Volumes {
         try {
             return opener.open(pathOf(volume, kind));
         } catch (NoSuchFileException e) {
-            return opener.open(folders.get(folders.size() - 1).resolve(pathOf(volume, kind).getFileName()));
+            return opener.open(
+                    folders.get(folders.size() - 1).resolve(pathOf(volume, kind).getFileName()));
         }
     }
 
     private Path pathOf(Volume.Summary volume, String kind) {
-        return folders.get(0).resolve(
-                String.format(Locale.ROOT, "%s.%09d.%s", LocalDate.ofEpochDay(volume.day()), volume.number(), kind));
+        return folders.get(0)
+                .resolve(String.format(
+                        Locale.ROOT, "%s.%09d.%s", LocalDate.ofEpochDay(volume.day()), volume.number(), kind));
     }
 }

@@ -213,7 +213,9 @@ class DaybookTest {
 
     private void assertSame(int day, ZoneOffset zone, int account) {
         List<Object> expected = statement(day, zone, account, List.of());
-        assertThat(statement(day, zone, account, List.of(this::ask))).hasSizeGreaterThan(2).isEqualTo(expected);
+        assertThat(statement(day, zone, account, List.of(this::ask)))
+                .hasSizeGreaterThan(2)
+                .isEqualTo(expected);
     }
 
     private List<Object> statement(int day, ZoneOffset zone, int account, List<Daybook> daybooks) {

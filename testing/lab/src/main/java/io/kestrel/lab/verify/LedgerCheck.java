@@ -181,11 +181,12 @@ final class LedgerCheck {
         Map<String, Copies> sources = new HashMap<>();
         checked.forEach((stream, ledgers) -> sources.put(stream, new Copies(ledgers)));
         List<OmsClient> groups = cluster.venue().groups();
-        List<Daybook> daybooks = checked.values().stream()
-                .<Daybook>flatMap(List::stream)
-                .toList();
+        List<Daybook> daybooks =
+                checked.values().stream().<Daybook>flatMap(List::stream).toList();
         Books books = Books.read(
-                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId), daybooks, groups.size());
+                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId),
+                daybooks,
+                groups.size());
         requireNone(books.losses());
         long holdings = new BalanceComparison(books, atRest)
                 .run(
