@@ -1,5 +1,7 @@
 package io.kestrel.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.files.SealedFile;
 import io.kestrel.ledger.files.Sealer;
@@ -15,6 +17,7 @@ import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -34,7 +37,7 @@ final class Archive {
     private final Optional<Path> folder;
 
     /** By stream, and by the ID after which each starts. */
-    private final Map<String, TreeMap<Long, Part>> listed = new HashMap<>();
+    private final Map<String, NavigableMap<Long, Part>> listed = new HashMap<>();
 
     /** One file, with the messages after one ID through another. */
     record Part(Path path, long afterId, long lastId) {}
@@ -68,7 +71,7 @@ final class Archive {
     /** The ledger's own. The one above it is the operator's to make, so that storage that is not mounted is not taken for empty. */
     Path folder() throws IOException {
         Path own = folder.orElseThrow();
-        if (!Files.isDirectory(own.getParent())) {
+        if (!Files.isDirectory(requireNonNull(own.getParent()))) {
             throw new NoSuchFileException(String.valueOf(own.getParent()), null, "archive_dir is not a folder");
         }
         return own;
@@ -138,8 +141,8 @@ final class Archive {
         listed.clear();
     }
 
-    private TreeMap<Long, Part> partsOf(String stream) throws IOException {
-        TreeMap<Long, Part> parts = listed.get(stream);
+    private NavigableMap<Long, Part> partsOf(String stream) throws IOException {
+        NavigableMap<Long, Part> parts = listed.get(stream);
         if (parts == null) {
             parts = exists() ? list(folder().resolve(stream)) : new TreeMap<>();
             listed.put(stream, parts);
@@ -147,7 +150,7 @@ final class Archive {
         return parts;
     }
 
-    private static TreeMap<Long, Part> list(Path folder) throws IOException {
+    private static NavigableMap<Long, Part> list(Path folder) throws IOException {
         var parts = new TreeMap<Long, Part>();
         if (!Files.notExists(folder)) {
             try (Stream<Path> files = Files.list(folder)) {

@@ -40,6 +40,8 @@ public interface Daybook {
             implements Question {}
 
     /**
+     * What a reader must know to check it.
+     *
      * @param lag by how many IDs it is behind its ledger's rows
      * @param last where it ends, perhaps in a volume that is still being written
      * @param change the position there of the changes stream, and {@code trade} that of the trades

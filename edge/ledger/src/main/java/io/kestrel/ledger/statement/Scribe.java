@@ -26,8 +26,6 @@ final class Scribe implements Replay.Visitor {
     /** So many holdings for each of its events fill a volume too. */
     private static final int HOLDINGS_AN_EVENT = 2;
 
-    private static final Wait WAIT = new Wait();
-
     final List<Outline> outlines;
 
     private final RecordSource record;
@@ -125,14 +123,14 @@ final class Scribe implements Replay.Visitor {
     @Override
     public void onResult(int matchingGroup, long resultId) {
         if (Replay.isResult(resultId) && !replay.hasMakerFillsThrough(matchingGroup, resultId)) {
-            throw WAIT;
+            throw new Wait();
         }
     }
 
     @Override
     public void onDoubt() {
         if (!isWhole(replay.nextPeriod())) {
-            throw WAIT;
+            throw new Wait();
         }
         playable = false;
     }
@@ -140,7 +138,7 @@ final class Scribe implements Replay.Visitor {
     @Override
     public void beforeOpening(Period period) {
         if (!isWhole(period)) {
-            throw WAIT;
+            throw new Wait();
         }
         seal(false);
         playable = false;

@@ -288,12 +288,12 @@ class DaybookTest {
             trade.timeMs = nowMs;
             trade.generation = 1;
             trade.matchingGroup = 1;
-            trade.resultId = trades.size() + 1;
+            trade.resultId = trades.size() + 1L;
             trade.instrument = 1;
             trade.buyer = i % 50 == 0 ? ACCOUNT : 1 + random.nextInt(ACCOUNTS);
             trade.seller = 1 + random.nextInt(ACCOUNTS);
-            trade.price = 100 + random.nextInt(10);
-            trade.quantity = 100 + random.nextInt(10);
+            trade.price = 100L + random.nextInt(10);
+            trade.quantity = 100L + random.nextInt(10);
             trade.takerBuys = random.nextBoolean();
             trade.takerFee = random.nextInt(3);
             trade.makerFee = random.nextInt(2) - trade.takerFee;
