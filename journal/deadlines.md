@@ -1,0 +1,54 @@
+# Deadlines
+
+At three times capacity for 20 s, 0.4.0 refused nothing. A busy trader's cancel waited 73 s, IOCs as old still traded, and recovery took 92 s. Every queue inside
+the venue was bounded, so the wait lay in the traders' own sockets and memory, where the venue could not see it. Hence only the trader can say how old a request
+is. The rules are in [Deadlines](../docs/deadlines.md), and the bytes in [the layout of rules 5](layout-of-rules-5.md#on-the-wire).
+
+## Four clocks
+
+A deadline passes a trader, a gateway and two logs, and the simulator moves any of their wall clocks by up to 400 days. Only the chosen option was built.
+
+| Option | Why not |
+| --- | --- |
+| Unix time throughout | A trader whose clock is 6 s behind has every order refused |
+| A time to live, counted from the gateway | Misses the wait in the socket, which is nearly all of it |
+| The gateway tells the client the log's time | Needs a round trip to bound the error, again and again for drift, and code in every client |
+| **Each hop moves the deadline onto the next clock** | Chosen |
+
+Each estimate is an interval, and the lenient end is taken. A trader's reading can only have been delayed, so the least lag counts. A log's entry lies between a batch's
+sending and its confirmation. Matching's lies between two of order management's, so that offset is replicated state, and stays zero between healthy clocks.
+
+FIX has only SendingTime, from a wall clock that may step back, and a least lag would then refuse everything for hours. The engine already bounded a message's wait by the
+time for which the gateway had held messages back. We reused that, and added the gateway's own stalls.
+
+The confirmation's time is zero before rules 5. So the same field tells a gateway whether it may pass a prefix on, which rules 4 would skip without an answer.
+
+## What stood between a cancel and its book
+
+Refusing late orders was not enough. We found the first three by reading, and the last two by running.
+
+| Queue | Trouble | Change |
+| --- | --- | --- |
+| The allowance of 1,000 refusals a second | A late trader would be paused for 2 s at a time, which makes it later | Late refusals are exempt |
+| Matching and the bus | Half of the traffic is cancels. At three times capacity those alone are 1.4 times the capacity, and each would go all the way to miss an order that had expired | A late cancel with no open target is refused as `not_open` |
+| The gateway's equal turns | The busiest of 1,000 accounts sends 2% of all requests, and its stale requests would take as long as fresh ones | Late requests are nearly free |
+| The size of a turn | With late turns 64 times as large, the busiest of 300 simulated traders still waited 8.4 s on a deadline of 2. A full window cut its turns short | A lane keeps its turn while its requests are late. We also tripled that test's rates, since a full window alone took 0.5 s there |
+| One read of a socket for each turn | On 8 shared cores the worst cancel took 6.1 s in one run, and 13.8 s in the next, at a rate a sixth higher | A lane whose new input is late goes to the front |
+
+Order management's look-ahead fetches no funds for an order that the last entry's time already shows to be late. We did not time these changes apart.
+
+A key can use late requests to get more than an equal share of a gateway's window. Its share of the reports still paces it, at 14,000 requests a second after a burst.
+
+## Late at matching
+
+A late amend could leave its order as it was. But order management has by then counted the amend into the total that it gives to later ones, and a trader who moved a
+quote no longer wants the old one. So it is cancelled, as in a halt, and that needed one test in `Matcher.enter` and nothing in settlement. A replace likewise loses its target.
+
+## What the audit showed
+
+With deadlines of up to 300 ms, 426,728 requests went through over 30 faults. 6,194 were refused as `expired`, 1,612 as `not_open`, and 9,607 orders were cancelled at matching, all as the
+audit's matcher had it. That run was cut short in its restore, and those checks were not made.
+
+At first it reported a breach at sequence 20: an order had traded after its deadline, 50 ms into the venue's life. Order management learns from a receipt that a matching group
+can read a prefix, so it had sent none yet. The manual said so, and the audit's traders now wait for their first answers. A directive at the opening of each stream would close the gap,
+at the price of a sequence in every new venue.
