@@ -73,7 +73,9 @@ final class Prefixes {
                     "if ((bits & $L) != 0) at = Varints.$L(bytes, at, $L)",
                     one.mask(),
                     one.field().is(TypeKind.INT) ? "put" : "putWide",
-                    one.place().signed() ? "Varints.zigzag(" + value + ")" : "(long) " + value);
+                    one.place().signed()
+                            ? "Varints.zigzag(" + value + ")"
+                            : (one.field().is(TypeKind.INT) ? "(long) " : "") + value);
         }
         return method.addStatement("out.extendTo(at)").build();
     }

@@ -72,7 +72,7 @@ final class Recorder implements AutoCloseable {
         for (Feed feed : feeds.values()) {
             registered.add(feed.stream);
             // Nothing has traded, so the tail is the stream's start, which a restore may have moved.
-            BusCall.Cursors held = bus.call(new BusCall.Register(feed.stream, CONSUMER), Load.PATIENCE);
+            BusCall.Cursors held = hold(feed.stream);
             Position start = held.tail();
             feed.registration = held.registrationOf(CONSUMER);
             feed.startId = start.id();
@@ -84,6 +84,17 @@ final class Recorder implements AutoCloseable {
             }
         }
         startThread("record-cursors", this::commitCursors);
+    }
+
+    /** A name that Kafka already has needs no word from the stream's leader, since the recorder does not start from its cursor. */
+    private BusCall.Cursors hold(String stream) {
+        if (!cluster.config().kafka().isEmpty()) {
+            BusCall.Cursors known = bus.call(new BusCall.Describe(stream), Load.PATIENCE);
+            if (known.consumers().stream().anyMatch(cursor -> cursor.consumer().equals(CONSUMER))) {
+                return known;
+            }
+        }
+        return bus.call(new BusCall.Register(stream, CONSUMER), Load.PATIENCE);
     }
 
     long lastId(String stream) {
