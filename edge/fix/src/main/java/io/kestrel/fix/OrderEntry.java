@@ -3,6 +3,7 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -214,6 +215,7 @@ final class OrderEntry {
         if (terms.lots() > order.carriedLots) {
             terms.writeTo(ticket.request);
             ticket.request.quantity -= order.carriedLots;
+            ticket.request.tif = order.request.tif == TimeInForce.POST ? TimeInForce.POST : terms.tif();
         } else {
             // The orders that this one replaced have filled the new total, and no amend has a total of nothing.
             ticket.request.action = Action.REDUCE;

@@ -332,7 +332,7 @@ public final class ReferenceMatcher {
             remove(order);
             order.price = request.price;
             order.open = lots;
-            if (order.postOnly || request.tif == TimeInForce.POST) {
+            if (request.tif == TimeInForce.POST) {
                 order.tif = TimeInForce.POST;
             } else if (order.stopPrice == 0) {
                 order.tif = request.tif;

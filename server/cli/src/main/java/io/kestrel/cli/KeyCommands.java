@@ -47,9 +47,7 @@ final class KeyCommands {
         Integer serial;
 
         Identity identity() {
-            if (scope == Scope.WATCH) {
-                throw new IllegalArgumentException("gateways do not take watch keys yet");
-            }
+
             if (scope == Scope.NODE) {
                 throw new IllegalArgumentException("nodes make their own keys from the cluster's secret");
             }

@@ -103,8 +103,9 @@ class FixMeaningTest extends SharedVenue {
             String order = "55=WHOLE 54=1 40=2 38=5 ";
             fix.send("D", order + "11=a 44=100 18=6 1=desk-1");
             fix.expect("150=0 18=6 1=desk-1");
-            fix.send("G", order + "11=b 41=a 44=110 1=desk-2");
-            assertThat(fix.expect("150=5 11=b 1=desk-2")).doesNotContainKey(18);
+            fix.send("G", order + "11=b 41=a 44=109 1=desk-2");
+            fix.expect("150=5 11=b 1=desk-2 18=6");
+            seller.sell(10, 109, 1, TimeInForce.GTC).get();
             fix.expect("150=F 11=b 1=desk-2 14=1");
 
             fix.send("G", order + "11=c 41=a 44=95");

@@ -2,7 +2,9 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.lab.check.CheckedRecord;
+import io.kestrel.lab.check.RulesStart;
 import io.kestrel.lab.load.Load;
 import io.kestrel.lab.load.Progress;
 import io.kestrel.lab.load.Share;
@@ -16,9 +18,12 @@ import io.kestrel.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Accounts 1 to 16 send requests of every kind in the background, until a test has seen enough and checks them all. */
 final class OpenEndedLoad implements Load.Observer, AutoCloseable {
@@ -32,6 +37,11 @@ final class OpenEndedLoad implements Load.Observer, AutoCloseable {
     private volatile boolean finishing;
     private volatile boolean closed;
 
+    // On the JVM's clock: when every group was last seen before its fifth rules, and when all were first seen under
+    // them.
+    private volatile OptionalLong oldRulesNs = OptionalLong.empty();
+    private volatile OptionalLong newRulesNs = OptionalLong.empty();
+
     /** Returns once the first requests, which come quickly, are answered. A thousand a second follow. */
     OpenEndedLoad(TestCluster local, int firstRequests) throws IOException {
         Tape rows = Generator.generate(
@@ -43,6 +53,8 @@ final class OpenEndedLoad implements Load.Observer, AutoCloseable {
             dueUs += row < firstRequests ? FIRST_GAP_US : LATER_GAP_US;
         }
         new Thread(() -> play(local), "load").start();
+        Cluster cluster = local.open();
+        new Thread(() -> watchRules(cluster), "rules").start();
         awaitMoreAnswers(firstRequests);
     }
 
@@ -56,7 +68,38 @@ final class OpenEndedLoad implements Load.Observer, AutoCloseable {
     /** Checks every answer, result, trade and balance against the reference matcher. */
     void finishAndCheck() {
         finishing = true;
-        CheckedRecord.check(tape, played.join().record(), Funding.AMPLE, Set.of());
+        RulesStart start = new RulesStart(onTape(oldRulesNs, Long.MIN_VALUE), onTape(newRulesNs, Long.MAX_VALUE));
+        CheckedRecord.check(tape, played.join().record(), Funding.AMPLE, Set.of(), start);
+    }
+
+    private long onTape(OptionalLong timeNs, long otherwise) {
+        long startNs = played.join().startNs();
+        return timeNs.isEmpty() ? otherwise : TimeUnit.NANOSECONDS.toMicros(timeNs.getAsLong() - startNs);
+    }
+
+    private void watchRules(Cluster cluster) {
+        try (cluster) {
+            while (!played.isDone() && newRulesNs.isEmpty()) {
+                readRules(cluster);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            }
+        }
+    }
+
+    private void readRules(Cluster cluster) {
+        long askedNs = System.nanoTime();
+        try {
+            List<Integer> versions = cluster.venue().within(Duration.ofSeconds(1)).groups().stream()
+                    .map(group -> group.venue().rulesVersion())
+                    .toList();
+            if (versions.stream().allMatch(version -> version < 5)) {
+                oldRulesNs = OptionalLong.of(askedNs);
+            } else if (versions.stream().allMatch(version -> version >= 5)) {
+                newRulesNs = OptionalLong.of(System.nanoTime());
+            }
+        } catch (KestrelException noLeader) {
+            // The next round asks again.
+        }
     }
 
     @Override

@@ -110,7 +110,8 @@ class VenueCommandsTest {
                 .anyMatch(row -> row.startsWith("19,1,"))
                 .anyMatch(row -> row.startsWith("21,2,"))
                 .hasSize(25);
-        assertThat(local.ok("instruments")).contains("9,ACME,0.01,100,1,open,open,none,9,0,1,1,false");
+        assertThat(local.ok("instruments"))
+                .contains("9,ACME,0.01,100,1,open,open,none,9,0,1,1,false,continuous,0,0,0,0,0");
         try (TestTrader trader = funded(21)) {
             assertThat(trader.buy(9, 5, 2)).isEqualTo(Outcome.ACCEPTED);
         }

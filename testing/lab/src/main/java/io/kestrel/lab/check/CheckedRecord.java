@@ -72,6 +72,12 @@ public final class CheckedRecord {
      * @throws BrokenPromiseException with the first evidence found
      */
     public static CheckedRecord check(Tape tape, RunRecord record, Funding funding, Set<Outcome> allowed) {
+        return check(tape, record, funding, allowed, RulesStart.BEFORE_THE_RUN);
+    }
+
+    /** The same for a run through an upgrade. */
+    public static CheckedRecord check(
+            Tape tape, RunRecord record, Funding funding, Set<Outcome> allowed, RulesStart start) {
         TapeIndex index = new TapeIndex(tape);
         Answers answers = new Answers(tape, index, record.answers());
         CheckedRecord checked = new CheckedRecord(tape, record, answers);
@@ -87,7 +93,7 @@ public final class CheckedRecord {
                         checked.causes.put(group, replay.causes(checked.afterId(Streams.results(group))))));
         // The later checks take the results as right. If they are not, the first has the evidence.
         Together.run(
-                () -> replays.values().forEach(Replay::compare),
+                () -> replays.values().forEach(replay -> replay.compare(start)),
                 () -> inputs.forEach((group, input) -> funds.apply(input, record.results(group), inputs.size() == 1)),
                 () -> new Settlement(tape, index, record, inputs.keySet()).check(checked::afterId));
         funds.compare(record.balances());

@@ -3,10 +3,15 @@ package io.kestrel.lab.check;
 import io.kestrel.lab.csv.Table;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.matching.ReferenceMatcher;
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TimeInForce;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -69,12 +74,13 @@ final class Replay {
         return new Causes(afterId, causes);
     }
 
-    void compare() {
+    void compare(RulesStart start) {
         int shards = Math.min(Runtime.getRuntime().availableProcessors(), 16);
-        IntStream.range(0, shards).parallel().forEach(shard -> compare(shard, shards));
+        IntStream.range(0, shards).parallel().forEach(shard -> compare(shard, shards, start));
     }
 
-    private void compare(int shard, int shards) {
+    private void compare(int shard, int shards, RulesStart start) {
+        Map<List<Long>, Integer> earlyPostOnlyRows = new HashMap<>();
         ReferenceMatcher matcher = new ReferenceMatcher();
         Request request = new Request();
         Table.Cursor found = results.cursor();
@@ -83,7 +89,20 @@ final class Replay {
             if (tape.instrument(row) % shards != shard) {
                 continue;
             }
-            for (Result result : matcher.apply(answers.sequence(row), tape.get(row, request))) {
+            tape.get(row, request);
+            if (request.entersOrder() && request.tif == TimeInForce.POST && tape.dueUs(row) < start.byUs()) {
+                earlyPostOnlyRows.put(List.of((long) request.account, request.number), row);
+            } else if (request.action == Action.AMEND) {
+                Integer early = earlyPostOnlyRows.isEmpty()
+                        ? null
+                        : earlyPostOnlyRows.get(List.of((long) request.account, request.target));
+                // For an order that was under way as the rules started, only the results can tell.
+                if (early == null
+                        || (answers.answeredUs(early) > start.afterUs() && hasCancel(answers.sequence(row)))) {
+                    matcher.completeAmend(request);
+                }
+            }
+            for (Result result : matcher.apply(answers.sequence(row), request)) {
                 boolean more = nextOf(found, shard, shards);
                 ResultRow.fill(expected, found.row[ResultRow.PREV_ID], result, found.row[ResultRow.SEEN_US]);
                 if (!more || !Arrays.equals(expected, found.row)) {
@@ -108,5 +127,15 @@ final class Replay {
 
     private BrokenPromiseException broken(String evidence) {
         return new BrokenPromiseException(stream + ": " + evidence);
+    }
+
+    /** Whether a request has cancelled an order and filled none. */
+    private boolean hasCancel(long sequence) {
+        for (Table.Cursor cursor = results.cursor(); cursor.next(); ) {
+            if (cursor.row[ResultRow.SEQUENCE] == sequence && !ResultRow.is(cursor.row, Result.Kind.AMENDED)) {
+                return ResultRow.is(cursor.row, Result.Kind.CANCELLED);
+            }
+        }
+        return false;
     }
 }
