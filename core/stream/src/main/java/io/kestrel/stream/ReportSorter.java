@@ -17,11 +17,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class ReportSorter {
     private static final int BLOCK_BYTES = 128 << 10;
 
-    /** A send takes up to 10 us, so sending takes at most a fifth of the loop. */
-    private static final long NS_PER_SEND = 50_000;
+    /** A send takes up to 10 us, so sending takes at most two fifths of the loop. */
+    private static final long NS_PER_SEND = 25_000;
 
     /** So much of the ration can be saved up, and so a quiet venue's reports never wait for it. */
-    private static final long SAVED_NS = 40 * NS_PER_SEND;
+    private static final long SAVED_NS = 80 * NS_PER_SEND;
 
     /** A pass this few reports ahead of another slows down, so that the two become one. */
     private static final long NEAR_REPORTS = 1 << 20;
@@ -45,6 +45,7 @@ public final class ReportSorter {
     private final Reader report = new Reader();
     private Cursor head;
     private long nextSendNs;
+    private boolean rationed;
     private long catchUps;
 
     public ReportSorter(MessageBuffer buffer, long nowNs) {
@@ -65,6 +66,7 @@ public final class ReportSorter {
 
     /** Returns whether more could be sent at once. */
     public boolean poll(long nowNs) {
+        rationed = !feeds.isEmpty() && nowNs - nextSendNs < 0;
         if (feeds.isEmpty()) {
             return false;
         }
@@ -74,7 +76,7 @@ public final class ReportSorter {
             head = new Cursor(buffer, buffer.lastId());
         }
         boolean more = catchUp(nowNs);
-        if (nowNs - nextSendNs < 0) {
+        if (rationed) {
             return more;
         }
         Block block = head.next(Long.MAX_VALUE, BLOCK_BYTES);
@@ -97,6 +99,15 @@ public final class ReportSorter {
         }
         nextSendNs = nowNs + Math.max(nextSendNs - nowNs, -SAVED_NS) + sends * NS_PER_SEND;
         return more;
+    }
+
+    /** Whether new reports wait for the ration, which lasts until {@link #nextSendNs}. */
+    public boolean isHoldingBack() {
+        return rationed && head.id() < buffer.lastId();
+    }
+
+    public long nextSendNs() {
+        return nextSendNs;
     }
 
     void add(int account, AccountFeed feed) {

@@ -158,7 +158,7 @@ final class Feeds {
         }
         // A peer that repairs its buffers is served even so, since it may be the one that has to decide.
         boolean disputed = replica.isDisputed();
-        boolean more = sorter != null && !disputed && sorter.poll(nowNs);
+        boolean more = sorter != null && !disputed && sortReports(sorter, nowNs);
         // By index, since an iterator would be garbage at every turn.
         for (int i = 0; i < readers.size(); i++) {
             Session session = readers.get(i);
@@ -172,6 +172,14 @@ final class Feeds {
                 }
             }
             session.feeds.removeIf(Feed::isOver);
+        }
+        return more;
+    }
+
+    private boolean sortReports(ReportSorter reports, long nowNs) {
+        boolean more = reports.poll(nowNs);
+        if (reports.isHoldingBack()) {
+            platform.wakeBy(reports.nextSendNs());
         }
         return more;
     }

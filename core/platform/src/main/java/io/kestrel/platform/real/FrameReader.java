@@ -7,30 +7,29 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a byte stream into frames. Only a frame that straddles two reads is copied, and between frames it holds nothing. */
-final class FrameReader {
-    /** Takes the frames. Each frame may change its answers. */
-    interface Sink {
-        boolean wantsFrames();
-
-        int maxFrameBytes();
-
-        void onFrame(DirectBuffer frame);
-    }
-
-    private final Sink sink;
+/**
+ * Cuts a byte stream into frames. Only a frame that straddles two reads is copied, and between frames it holds nothing. It is a
+ * link's superclass because, over thousands of connections, an object of its own is a cache miss for every message.
+ */
+abstract class FrameReader {
     private final UnsafeBuffer view;
     private int length;
     private int lengthBytes;
     private @Nullable ByteBuf partial;
 
-    FrameReader(Sink sink, UnsafeBuffer view) {
-        this.sink = sink;
+    FrameReader(UnsafeBuffer view) {
         this.view = view;
     }
 
-    void read(ByteBuffer input) {
-        while (sink.wantsFrames() && readLength(input)) {
+    /** Each frame may change this answer and the next. */
+    abstract boolean wantsFrames();
+
+    abstract int maxFrameBytes();
+
+    abstract void onFrame(DirectBuffer frame);
+
+    final void readFrames(ByteBuffer input) {
+        while (wantsFrames() && readLength(input)) {
             if (partial == null && input.remaining() >= length) {
                 int start = input.position();
                 input.position(start + length);
@@ -41,7 +40,7 @@ final class FrameReader {
         }
     }
 
-    void release() {
+    final void dropPartialFrame() {
         if (partial != null) {
             partial.release();
             partial = null;
@@ -74,9 +73,9 @@ final class FrameReader {
             }
             length = length << Byte.SIZE | (input.get() & 0xFF);
         }
-        if (length < 0 || length > sink.maxFrameBytes()) {
+        if (length < 0 || length > maxFrameBytes()) {
             throw new MalformedException("a frame of " + Integer.toUnsignedString(length)
-                    + " bytes is over the limit of " + sink.maxFrameBytes());
+                    + " bytes is over the limit of " + maxFrameBytes());
         }
         return true;
     }
@@ -84,6 +83,6 @@ final class FrameReader {
     private void deliver(ByteBuffer bytes, int start) {
         view.wrap(bytes, start, length);
         lengthBytes = 0;
-        sink.onFrame(view);
+        onFrame(view);
     }
 }

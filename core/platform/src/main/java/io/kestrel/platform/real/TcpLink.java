@@ -22,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of one connection: handshake, frames, close. */
-final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
+final class TcpLink extends FrameReader implements Link, Wire.Owner {
     /** Below TCP's first retry, so that a trader soon tries another gateway than one whose machine is gone. */
     private static final long CONNECT_MS = 750;
 
@@ -36,7 +36,6 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
 
     private final Link.Listener listener;
     private final String peer;
-    private final FrameReader reader;
     private final long begunNs;
     private @Nullable Wire wire;
     private @Nullable Handshake handshake;
@@ -54,10 +53,10 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     private boolean unhurried;
 
     TcpLink(TcpNetwork network, EventLoop loop, int maxFrameBytes, Link.Listener listener, String peer) {
+        super(network.scratch().frame);
         this.network = network;
         this.loop = loop;
         this.begunNs = loop.nanoTime();
-        this.reader = new FrameReader(this, network.scratch().frame);
         this.maxFrameBytes = maxFrameBytes;
         this.listener = listener;
         this.peer = peer;
@@ -237,7 +236,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public void onBytes(ByteBuffer bytes) {
         try {
-            reader.read(bytes);
+            readFrames(bytes);
         } catch (RuntimeException e) {
             fail(e);
         }
@@ -254,6 +253,11 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
             network.markDirty(this);
             dirty = true;
         }
+    }
+
+    @Override
+    public void awaitLentOutput() {
+        network.unwritten.awaitLent(requireNonNull(wire));
     }
 
     @Override
@@ -274,7 +278,7 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     @Override
     public void onClosed() {
         end("closed by this end");
-        reader.release();
+        dropPartialFrame();
         if (lifeline != null) {
             lifeline.release();
             network.tied.remove(this);
@@ -285,17 +289,17 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
     }
 
     @Override
-    public boolean wantsFrames() {
+    boolean wantsFrames() {
         return !closed && loop.isRunning();
     }
 
     @Override
-    public int maxFrameBytes() {
+    int maxFrameBytes() {
         return open ? maxFrameBytes : Handshake.MAX_FRAME_BYTES;
     }
 
     @Override
-    public void onFrame(DirectBuffer frame) {
+    void onFrame(DirectBuffer frame) {
         if (open) {
             try {
                 listener.onFrame(this, frame);

@@ -99,6 +99,14 @@ final class Unwritten {
         }
     }
 
+    void awaitLent(Wire wire) {
+        for (WriteBatch batch : lent) {
+            while (batch.has(wire) && !batch.isWritten()) {
+                batch.awaitBriefly();
+            }
+        }
+    }
+
     /** Writes a batch for another loop, and returns whether there was one. */
     boolean helpSiblings() {
         return writers != null && writers.help();

@@ -33,6 +33,9 @@ final class Wire extends TcpSocket {
         /** Something is to be sent, at the end of the turn. */
         void wantFlush();
 
+        /** Returns once the batch that has this wire's output has been written. */
+        void awaitLentOutput();
+
         /** The peer has closed, or the wire has failed. */
         void onEnd(@Nullable IOException failure);
 
@@ -48,8 +51,11 @@ final class Wire extends TcpSocket {
     /** Set until the first byte has shown whether an accepted peer uses TLS. */
     private @Nullable Tls undecided;
 
-    /** Has a copy of the oldest output, which stays queued until it is known to have left. */
-    private @Nullable WriteBatch lentTo;
+    /**
+     * Whether a batch has a copy of the oldest output, which stays queued until it is known to have left. It is no reference,
+     * since the collector must look at each one that is stored in an old object.
+     */
+    private boolean lent;
 
     private boolean connecting;
     private boolean paused;
@@ -135,7 +141,7 @@ final class Wire extends TcpSocket {
             }
             if (output().bytes() > 0) {
                 batch.add(this, output().peek(scratch.toSend));
-                lentTo = batch;
+                lent = true;
             }
         } catch (SSLException e) {
             fail(e);
@@ -143,7 +149,7 @@ final class Wire extends TcpSocket {
     }
 
     void onWritten(int takenBytes, int offeredBytes) {
-        lentTo = null;
+        lent = false;
         if (isOpen()) {
             output().skip(takenBytes);
             if (takenBytes < offeredBytes) {
@@ -180,8 +186,8 @@ final class Wire extends TcpSocket {
 
     @Override
     void beforeClose() {
-        while (lentTo != null && !lentTo.isWritten()) {
-            lentTo.awaitBriefly();
+        if (lent) {
+            owner.awaitLentOutput();
         }
     }
 
@@ -236,7 +242,7 @@ final class Wire extends TcpSocket {
     }
 
     private boolean mayWrite() {
-        return !blocked && lentTo == null && isOpen();
+        return !blocked && !lent && isOpen();
     }
 
     /** What goes into the socket. */
@@ -294,7 +300,7 @@ final class Wire extends TcpSocket {
     }
 
     private void fail(IOException failure) {
-        if (failure instanceof SSLException && encryption != null && lentTo == null) {
+        if (failure instanceof SSLException && encryption != null && !lent) {
             try {
                 send(encryption.sealed);
             } catch (IOException alertIsLost) {

@@ -33,6 +33,10 @@ final class WriteBatch {
         return wires.size() == WRITES;
     }
 
+    boolean has(Wire wire) {
+        return wires.contains(wire);
+    }
+
     /** Takes the first {@link #BYTES_PER_WRITE} at most. */
     void add(Wire wire, ByteBuffer output) {
         int start = starts[wires.size()];

@@ -27,8 +27,8 @@ public final class Sessions {
 
     private static final long SHARED_QUEUED_BYTES = 64 << 20;
 
-    /** See journal/gateway-pace.md. */
-    private static final int POLLS_PER_ANSWER = 32;
+    /** More polls got orders in sooner, but cost cores and made trades slower: see journal/gateway-pace.md. */
+    private static final int POLLS_PER_ANSWER = 12;
 
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 

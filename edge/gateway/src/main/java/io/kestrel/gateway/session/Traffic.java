@@ -21,8 +21,8 @@ final class Traffic {
     private static final int MAX_SAMPLES = 1 << 15;
     private static final int SMOOTHED_SAMPLES = 32;
 
-    /** A longer wait counts as this, so that a failover is soon forgotten. */
-    private static final long LONGEST_USUAL_NS = 12_800_000;
+    /** A longer wait counts as this, so that a loop polls at least every 0.4 ms. */
+    private static final long LONGEST_USUAL_NS = 4_800_000;
 
     private static final EnumSet<Outcome> OF_LOGINS = EnumSet.range(Outcome.UNKNOWN_ACCOUNT, Outcome.GATEWAY_LOST);
 

@@ -34,18 +34,8 @@ class ReportSorterTest {
 
     @Test
     void gatewaysThatArriveTogetherFromDifferentPlacesShareOnePass() {
-        world.addHost(
-                        "member",
-                        (platform, disk, scratchpad) ->
-                                started.add(new Buffers(platform, disk, "test", 1 << 20, 16 << 20).named("reports-1")))
-                .start();
-        world.runFor(World.SECONDS);
-        MessageBuffer buffer = started.get(0);
-        for (int id = 1; id <= REPORTS; id++) {
-            Writer report = new Writer();
-            report.beginMessage().varint(id % ACCOUNTS).varint(id).endMessage();
-            buffer.append(Block.of(buffer.last(), 1, report.view()));
-        }
+        MessageBuffer buffer = newBuffer();
+        append(buffer, REPORTS);
         ReportSorter sorter = new ReportSorter(buffer, 0);
         List<Taker> takers = new ArrayList<>();
         for (int account = 0; account < ACCOUNTS; account++) {
@@ -68,6 +58,46 @@ class ReportSorterTest {
         }
         // The stream is 2 MB, so one pass sorts 16 blocks.
         assertThat(blockEnds).hasSizeLessThan(20);
+    }
+
+    @Test
+    void reportsThatWaitForTheRationSayUntilWhen() {
+        MessageBuffer buffer = newBuffer();
+        ReportSorter sorter = new ReportSorter(buffer, 0);
+        Taker taker = new Taker(buffer, 0);
+        sorter.open(new NodeMessage.SubscribeAccounts(1, "reports-1", 0, List.of(1)), taker::take);
+        append(buffer, ACCOUNTS);
+        sorter.poll(0);
+        sorter.poll(0);
+        assertThat(sorter.isHoldingBack()).isFalse();
+
+        append(buffer, ACCOUNTS);
+        sorter.poll(0);
+        assertThat(sorter.isHoldingBack()).isTrue();
+        assertThat(taker.ids).hasSize(1);
+
+        sorter.poll(sorter.nextSendNs());
+        assertThat(sorter.isHoldingBack()).isFalse();
+        assertThat(taker.ids).hasSize(2);
+    }
+
+    private MessageBuffer newBuffer() {
+        world.addHost(
+                        "member",
+                        (platform, disk, scratchpad) ->
+                                started.add(new Buffers(platform, disk, "test", 1 << 20, 16 << 20).named("reports-1")))
+                .start();
+        world.runFor(World.SECONDS);
+        return started.get(0);
+    }
+
+    private static void append(MessageBuffer buffer, int reports) {
+        for (int i = 0; i < reports; i++) {
+            long id = buffer.lastId() + 1;
+            Writer report = new Writer();
+            report.beginMessage().varint(id % ACCOUNTS).varint(id).endMessage();
+            buffer.append(Block.of(buffer.last(), 1, report.view()));
+        }
     }
 
     private final class Taker {
