@@ -130,7 +130,8 @@ public sealed interface OmsChange {
             MarketRules rules = listing.rules();
             return !(this instanceof SetSizes sizes && !sizes.sizes().equals(rules.sizes()))
                     && !(this instanceof SetBand band && band.bps() != rules.bandBps())
-                    && !(this instanceof SetPhase phase && phase.phase() != rules.phase());
+                    && !(this instanceof SetPhase phase && phase.phase() != rules.phase())
+                    && !(this instanceof Delist && !rules.delisted());
         }
     }
 

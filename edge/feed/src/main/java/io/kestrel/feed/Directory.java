@@ -43,6 +43,7 @@ final class Directory {
 
     boolean poll(long nowNs) {
         caller.poll(nowNs);
+        listings.poll(nowNs);
         release(nowNs - PATIENCE_NS, false);
         if (!waits.isEmpty() && !refreshing && nowNs - askedNs >= GAP_NS) {
             refreshing = true;

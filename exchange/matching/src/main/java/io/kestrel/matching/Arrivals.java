@@ -125,6 +125,11 @@ final class Arrivals {
         }
         if (sweptPrice != 0) {
             endSweep(item);
+            // The band has moved with its fills.
+            boolean buys = Books.isBuy(item.side);
+            clipped |= anyRestricted
+                    && item.mayRest() != 0
+                    && Band.isBeyond(item.price, markets.edge(item.book(), buys), buys);
         }
         if (item.quantity == 0) {
             return true;

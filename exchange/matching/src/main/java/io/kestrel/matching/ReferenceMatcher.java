@@ -392,6 +392,8 @@ public final class ReferenceMatcher {
             cancel(taker, CancelReason.CASH_SPENT);
         } else if (taker.open > 0 && (clipped || immediate)) {
             cancel(taker, clipped ? CancelReason.PRICE_BAND : CancelReason.UNFILLED);
+        } else if (taker.open > 0 && !taker.accepts(taker.price, market.edge(taker.buy))) {
+            cancel(taker, CancelReason.PRICE_BAND);
         } else if (taker.open > 0) {
             rest(taker);
         }

@@ -60,13 +60,20 @@ final class Upkeep {
     }
 
     void setBand(Directive.SetBand band, long sequence) {
-        markets.setBand(books.book(band.instrument()), band);
+        markets.setBand(open(band.instrument()), band);
         settle(band.instrument(), sequence);
     }
 
     void setPhase(Directive.SetPhase change, long sequence) {
-        markets.setPhase(books.book(change.instrument()), change.phase());
+        markets.setPhase(open(change.instrument()), change.phase());
         settle(change.instrument(), sequence);
+    }
+
+    /** The {@link Ticker} must see each new book before the next is made. */
+    private int open(int instrument) {
+        int book = books.book(instrument);
+        turnTo(book);
+        return book;
     }
 
     /** Does what a new band or phase calls for, unless a state bars it for now. Instrument 0 stands for all. */

@@ -7,13 +7,16 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.BookChange;
+import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Request;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.Example;
@@ -62,6 +65,22 @@ class TickerTest {
             }
             trade(flow, book, random);
         }
+    }
+
+    @Example
+    void aBookThatAnAuctionHasMadeKeepsItsWatch() {
+        watch(2, 0);
+        watch(3, 0);
+        venue.tradeDirected(
+                List.of(bid(1), bid(2)),
+                request -> false,
+                request -> Optional.of(new Directive.SetPhase((int) request.number + 1, Phase.AUCTION)));
+        for (int instrument : List.of(3, 2)) {
+            Request order = bid(10L + instrument);
+            order.instrument = instrument;
+            venue.trade(order);
+        }
+        assertThat(changes()).map(change -> change.instrument).containsExactly(3, 2);
     }
 
     @Example

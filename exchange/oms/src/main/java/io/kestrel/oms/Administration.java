@@ -176,9 +176,10 @@ final class Administration {
     private List<Change.Event> setMarket(OmsChange.OfMarket change, long timeMs) {
         int instrument = change.instrument();
         matching.requireRules5();
+        boolean wasDelisted = state.markets.isDelisted(instrument);
         Optional<Directive> directive = state.markets.apply(change);
         List<Change.Event> effects =
-                change instanceof OmsChange.Delist ? List.of(state.venue.delist(instrument)) : List.of();
+                change instanceof OmsChange.Delist ? List.of(state.venue.delist(instrument, wasDelisted)) : List.of();
         if (change instanceof OmsChange.Delist) {
             // First, so that no order which another group has admitted can rest after the book is cleared.
             matching.states.ask(instrument, timeMs);

@@ -49,7 +49,8 @@ final class MarketSettings {
         int row = rows.find(instrument, 0);
         Sizes sizes = new Sizes(
                 rows.get(row, MIN_LOTS), rows.get(row, MAX_LOTS), rows.get(row, MIN_VALUE), rows.get(row, MAX_VALUE));
-        return new MarketRules(sizes, (int) rows.get(row, BAND_BPS), PHASES[(int) rows.get(row, PHASE)]);
+        return new MarketRules(
+                sizes, (int) rows.get(row, BAND_BPS), PHASES[(int) rows.get(row, PHASE)], isDelisted(instrument));
     }
 
     boolean isDelisted(int instrument) {

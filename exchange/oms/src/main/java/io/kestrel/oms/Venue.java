@@ -181,9 +181,9 @@ final class Venue implements Pricing {
                 .limit(later.get(RETIRED_COUNT));
     }
 
-    /** Retires an instrument with no alarm, since an operator has asked for it. */
-    Change.Listed delist(int id) {
-        long unseen = later.get(UNSEEN_RETIREMENTS);
+    /** Retires an instrument with no alarm, since an operator has asked for it. A new group has copied it as retired, which has raised one. */
+    Change.Listed delist(int id, boolean again) {
+        long unseen = Math.max(0, later.get(UNSEEN_RETIREMENTS) - ((isRetired(id) && !again) ? 1 : 0));
         list(listing(id).instrument(), new Terms(baseUnits(id), quoteUnits(id), true));
         later.set(UNSEEN_RETIREMENTS, unseen);
         return listing(id);

@@ -64,6 +64,17 @@ class MarketsTest {
     }
 
     @Test
+    void anOrderDoesNotRestBeyondTheBandThatItsOwnFillHasMoved() {
+        set(new OmsChange.SetBand(1, 500, 100));
+        one.sell(1, 95, 1);
+        exchange.drain();
+        two.buy(1, 105, 2);
+        exchange.drain();
+        assertThat(story(two)).containsExactly("1 at 95", "1 price_band");
+        assertSound();
+    }
+
+    @Test
     void aNewBandCancelsAnotherGroupsOrderThatIsBeyondIt() {
         two.sell(1, 1, 9);
         two.sell(1, 500, 1);

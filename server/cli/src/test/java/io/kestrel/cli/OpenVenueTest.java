@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.NewOrder;
+import io.kestrel.client.OmsClient;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
@@ -15,6 +16,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
@@ -334,6 +336,34 @@ class OpenVenueTest {
                     .contains(
                             "1,100,1000219800000,0,USD,6,1000219.800000,0.000000",
                             "2,101,12000000000,0,BTC,8,120.00000000,0.00000000");
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void aSymbolGetsANewTickAndALaterGroupFollowsTheSameRules(@TempDir Path folder) throws Exception {
+        try (var test = listed(folder);
+                Cluster cluster = test.open();
+                var json = logOn(cluster, cluster.tradeKey(1), "")) {
+            test.ok("delist --instrument 11");
+            test.ok(
+                    "add-instrument --instrument 12 --symbol BTC-USD --base 101 --quote 100 --tick 0.5 --lot 0.0001 --closed");
+            test.ok("fees --maker-bps 1 --taker-bps 2");
+            test.ok("sizes --instrument 12 --max-quantity 2");
+            test.ok("resume --instrument 12");
+            test.ok("add-group oms");
+            test.ok("setup");
+            json.send("{'type':'new','request':1,'symbol':'BTC-USD','side':'buy','price':'60000.5','quantity':'1'}")
+                    .expect("{'type':'accepted'}");
+            assertThat(test.ok("book BTC-USD")).containsExactly("side,price,quantity", "buy,60000.5,1.0000");
+
+            try (Cluster grown = test.open()) {
+                OmsClient added = grown.venue().groups().get(2);
+                assertThat(added.listing(12).rules().sizes().maxLots()).isEqualTo(20_000);
+                assertThat(added.listing(11).rules().delisted()).isTrue();
+                assertThat(added.fees(0).rates()).isEqualTo(new FeeRates(100, 200));
+            }
+            assertThat(test.ok("status")).noneMatch(line -> line.contains("ALARM"));
         }
     }
 

@@ -122,8 +122,9 @@ final class Newcomers {
                 Stream.<OmsChange.OfMarket>of(
                                 new OmsChange.SetSizes(id, rules.sizes()),
                                 new OmsChange.SetBand(id, rules.bandBps(), 0),
-                                new OmsChange.SetPhase(id, rules.phase()))
-                        .filter(set -> own != null && !set.holdsIn(own)));
+                                new OmsChange.SetPhase(id, rules.phase()),
+                                new OmsChange.Delist(id))
+                        .filter(set -> own != null && set.holdsIn(source) && !set.holdsIn(own)));
     }
 
     /**

@@ -16,12 +16,15 @@ import java.util.stream.Stream;
 
 /** A loop's copy of one group's instruments. A listing changes only if it is retired and a new one takes its symbol. */
 public final class Listings {
+    private static final long REFRESH_NS = 500_000_000;
+
     private final Source group;
     private final Map<String, Listed> bySymbol = new HashMap<>();
     private final Map<Integer, Listed> byId = new HashMap<>();
     private final Map<Integer, Asset> assetsById = new HashMap<>();
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
+    private long refreshedNs;
 
     /** Asks an order-management group, and answers on the same loop. */
     public interface Source {
@@ -96,8 +99,14 @@ public final class Listings {
         });
     }
 
-    void refreshSoon() {
-        refresh(() -> {});
+    /** Keeps a copy that is in use up to date, since a delisted instrument's symbol may go to another. */
+    public void poll(long nowNs) {
+        if (byId.isEmpty() || refreshing) {
+            refreshedNs = nowNs;
+        } else if (nowNs - refreshedNs >= REFRESH_NS) {
+            refreshedNs = nowNs;
+            refresh(() -> {});
+        }
     }
 
     /** Runs {@code then} once the copy has all that was listed before this call. Callers share the questions. */

@@ -95,6 +95,7 @@ final class OmsGroup {
         caller.poll(nowNs);
         feed.poll(nowNs);
         catchUp.poll(nowNs);
+        listings.poll(nowNs);
         source.poll(nowNs);
         if (submitter.isInSight()) {
             ledNs = nowNs;

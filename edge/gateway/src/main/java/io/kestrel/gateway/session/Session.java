@@ -511,10 +511,7 @@ public final class Session {
                 if (delivery != null) {
                     sessions.traffic.onReport(this, report);
                     answeredRequest = Math.max(answeredRequest, report.request);
-                    if (report.outcome == Outcome.HALTED && port.namesSymbols()) {
-                        // The instrument may have been delisted, and its symbol given to another.
-                        listings().refreshSoon();
-                    }
+
                     // To slow a trader for being late would only make its next requests later, cancels included.
                     if (report.kind == Report.Kind.REFUSED
                             && report.outcome != Outcome.EXPIRED
