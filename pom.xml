@@ -29,6 +29,7 @@
     <module>server/warmup</module>
     <module>server/operations</module>
     <module>server/monitoring</module>
+    <module>server/api</module>
     <module>server/cli</module>
     <module>testing/lab</module>
     <module>testing/simulator</module>

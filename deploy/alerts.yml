@@ -39,7 +39,7 @@ groups:
           runbook: 'Start the members that are down. After reboots all must be present; if one is gone for good, use `kestrel force-admission`.'
 
       - alert: KestrelNoneServing
-        expr: kestrel:group_known{group=~"gateway|ledger|feed"} unless on (job, group) kestrel_ready == 1
+        expr: kestrel:group_known{group=~"gateway|ledger|feed|api"} unless on (job, group) kestrel_ready == 1
         for: 15s
         labels: {severity: critical}
         annotations:

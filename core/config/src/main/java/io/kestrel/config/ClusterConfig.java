@@ -65,12 +65,12 @@ public record ClusterConfig(
                 .count();
     }
 
-    /** How many nodes are on this one's host, itself included. Feeds give way to the others, so they count only if it has nothing else. */
+    /** How many nodes are on this one's host, itself included. Feeds and APIs give way to the others, so they count only if it has nothing else. */
     public int nodesBeside(NodeConfig node) {
         List<NodeConfig> beside = nodes.stream()
                 .filter(other -> other.address().host().equals(node.address().host()))
                 .toList();
-        int others = (int) beside.stream().filter(other -> !other.isFeed()).count();
+        int others = (int) beside.stream().filter(other -> !other.isService()).count();
         return others > 0 ? others : beside.size();
     }
 

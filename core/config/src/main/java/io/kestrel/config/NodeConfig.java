@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * One process. Its group is {@code oms-N}, {@code matching-N}, {@code bus-N}, {@code gateway}, {@code ledger} or {@code feed}.
+ * One process. Its group is {@code oms-N}, {@code matching-N}, {@code bus-N}, {@code gateway}, {@code ledger}, {@code feed} or {@code api}.
  *
  * @param heapMib the Java heap of a node that is started in the background
  * @param jdbcUrl a ledger's database, or empty for SQLite in its data folder
@@ -21,10 +21,12 @@ public record NodeConfig(
         int heapMib,
         String jdbcUrl,
         Ports ports,
-        Optional<Archive> archive) {
+        Optional<Archive> archive,
+        Optional<Api> api) {
     public static final String GATEWAY = "gateway";
     public static final String LEDGER = "ledger";
     public static final String FEED = "feed";
+    public static final String API = "api";
     public static final int DEFAULT_HEAP_MIB = 1024;
 
     public NodeConfig(String name, String group, Address address, Path dataDir) {
@@ -37,12 +39,17 @@ public record NodeConfig(
 
     public NodeConfig(
             String name, String group, Address address, Path dataDir, int heapMib, String jdbcUrl, Ports ports) {
-        this(name, group, address, dataDir, heapMib, jdbcUrl, ports, Optional.empty());
+        this(name, group, address, dataDir, heapMib, jdbcUrl, ports, Optional.empty(), Optional.empty());
     }
 
     /** Where a ledger moves a day's rows, once so many days have followed it. */
     public record Archive(Path dir, int afterDays) {
         public static final int DEFAULT_DAYS = 30;
+    }
+
+    /** Where the HTTP API listens, and the rate that each of its callers may keep up. */
+    public record Api(int port, int callsASecond) {
+        public static final int DEFAULT_CALLS_A_SECOND = 50;
     }
 
     /** Further ports on the node's host, each 0 if its service is off. A gateway may have FIX and WebSocket, and a feed has WebSocket. */
@@ -56,14 +63,19 @@ public record NodeConfig(
 
     /** Everywhere that the node listens. */
     public List<Address> addresses() {
-        return IntStream.of(address.port(), ports.fix(), ports.webSocket(), ports.http())
+        return IntStream.of(
+                        address.port(),
+                        ports.fix(),
+                        ports.webSocket(),
+                        ports.http(),
+                        api.map(Api::port).orElse(0))
                 .filter(port -> port != 0)
                 .mapToObj(port -> new Address(address.host(), port))
                 .toList();
     }
 
     public NodeConfig withPorts(Ports others) {
-        return new NodeConfig(name, group, address, dataDir, heapMib, jdbcUrl, others, archive);
+        return new NodeConfig(name, group, address, dataDir, heapMib, jdbcUrl, others, archive, api);
     }
 
     public Member member() {
@@ -72,7 +84,12 @@ public record NodeConfig(
 
     /** Whether this is a member of a replicated group. */
     public boolean isReplica() {
-        return !group.equals(GATEWAY) && !group.equals(LEDGER) && !isFeed();
+        return !group.equals(GATEWAY) && !group.equals(LEDGER) && !isService();
+    }
+
+    /** Whether it is a feed or an API, which hold nothing and for which no order waits. */
+    public boolean isService() {
+        return isFeed() || group.equals(API);
     }
 
     /** Whether it serves market data, and nothing else. */

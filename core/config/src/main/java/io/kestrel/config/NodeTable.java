@@ -3,13 +3,14 @@ package io.kestrel.config;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Streams;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One {@code [[node]]} table. */
 final class NodeTable {
-    private static final Pattern GROUP = Pattern.compile("(oms|matching|bus)-[1-9][0-9]{0,2}|gateway|ledger|feed");
+    private static final Pattern GROUP = Pattern.compile("(oms|matching|bus)-[1-9][0-9]{0,2}|gateway|ledger|feed|api");
     private static final Pattern ADDRESS = Pattern.compile("(?:([\\w.-]+)|\\[([0-9a-fA-F:.]+)]):([0-9]{1,5})");
 
     private NodeTable() {}
@@ -24,6 +25,8 @@ final class NodeTable {
                 "jdbc_url",
                 "archive_dir",
                 "archive_after_days",
+                "api_port",
+                "api_calls_per_second",
                 "fix_port",
                 "websocket_port",
                 "http_port");
@@ -33,7 +36,7 @@ final class NodeTable {
         }
         String group = section.text("group");
         if (!GROUP.matcher(group).matches()) {
-            throw section.error("group", "must be oms-N, matching-N, bus-N, gateway, ledger or feed");
+            throw section.error("group", "must be oms-N, matching-N, bus-N, gateway, ledger, feed or api");
         }
         if (section.has("jdbc_url") && !group.equals(NodeConfig.LEDGER)) {
             throw section.error("jdbc_url", "only a ledger has a database");
@@ -48,7 +51,24 @@ final class NodeTable {
                 (int) section.number("heap_mib", 64, 1 << 20, NodeConfig.DEFAULT_HEAP_MIB),
                 section.text("jdbc_url", ""),
                 readPorts(section, group),
-                readArchive(section, group));
+                readArchive(section, group),
+                readApi(section, group));
+    }
+
+    private static Optional<NodeConfig.Api> readApi(Section section, String group) {
+        if (!group.equals(NodeConfig.API)) {
+            for (String key : List.of("api_port", "api_calls_per_second")) {
+                if (section.has(key)) {
+                    throw section.error(key, "only a node of the group api has this");
+                }
+            }
+            return Optional.empty();
+        }
+        if (!section.has("api_port")) {
+            throw section.error("group", "an API needs an api_port");
+        }
+        long calls = section.number("api_calls_per_second", 1, 1_000_000, NodeConfig.Api.DEFAULT_CALLS_A_SECOND);
+        return Optional.of(new NodeConfig.Api((int) section.number("api_port", 1, 65_535, 0), (int) calls));
     }
 
     private static Optional<NodeConfig.Archive> readArchive(Section section, String group) {
@@ -103,6 +123,10 @@ final class NodeTable {
                 + pathLine("data_dir", node.dataDir(), home)
                 + "heap_mib = " + node.heapMib() + "\n"
                 + portLine("http_port", node.ports().http())
+                + node.api()
+                        .map(api -> portLine("api_port", api.port()) + "api_calls_per_second = " + api.callsASecond()
+                                + "\n")
+                        .orElse("")
                 + portLine("fix_port", node.ports().fix())
                 + portLine("websocket_port", node.ports().webSocket())
                 + (node.jdbcUrl().isEmpty() ? "" : ClusterFile.line("jdbc_url", node.jdbcUrl()))

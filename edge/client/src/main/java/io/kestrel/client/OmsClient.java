@@ -29,6 +29,15 @@ public final class OmsClient {
         this.timeout = timeout;
     }
 
+    /** The group has answered, and this call has changed nothing. After any other failure, a change may have been made. */
+    public static final class Refused extends KestrelException {
+        private static final long serialVersionUID = 1;
+
+        Refused(String cause) {
+            super(cause);
+        }
+    }
+
     /** The same client with another limit on each call. */
     public OmsClient within(Duration limit) {
         return new OmsClient(group, identity, limit);
@@ -200,7 +209,7 @@ public final class OmsClient {
         OmsReply reply =
                 OmsReply.CODEC.decode(group.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), timeout));
         if (reply instanceof OmsReply.Failed failed) {
-            throw new KestrelException(failed.cause());
+            throw new Refused(failed.cause());
         }
         return replyType.cast(reply);
     }

@@ -187,7 +187,8 @@ abstract class MendingContract extends PostingContract {
                 64,
                 url(),
                 NodeConfig.Ports.NONE,
-                Optional.of(new NodeConfig.Archive(archive, 1)));
+                Optional.of(new NodeConfig.Archive(archive, 1)),
+                Optional.empty());
     }
 
     private Tables archiving(Path archive) {

@@ -73,7 +73,8 @@ class OldDaysTest {
                 64,
                 "",
                 NodeConfig.Ports.NONE,
-                Optional.of(new NodeConfig.Archive(archive, 30)));
+                Optional.of(new NodeConfig.Archive(archive, 30)),
+                Optional.empty());
         var oms = new NodeConfig("oms-1-a", "oms-1", node.address(), folder);
         ClusterConfig config = ClusterConfig.of(PostingContract.CLUSTER, 0, 0, Tuning.DEFAULT, List.of(node, oms));
         List<Object> expected = secondDay(history, List.of());

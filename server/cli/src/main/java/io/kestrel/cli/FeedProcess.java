@@ -6,13 +6,11 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.feed.Distributor;
 import io.kestrel.feed.FeedServer;
 import io.kestrel.feed.Market;
-import io.kestrel.gateway.StatusDesk;
 import io.kestrel.operations.Host;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.OpenFiles;
 import io.kestrel.platform.real.Urgency;
-import io.kestrel.protocol.TraderMessage;
 import java.io.IOException;
 import java.util.List;
 
@@ -49,16 +47,7 @@ final class FeedProcess {
                 first,
                 new Address(node.address().host(), node.ports().webSocket()),
                 start.cluster().secrets().nodeTls(node));
-        var desk = new StatusDesk(
-                first,
-                NodeConfig.FEED,
-                () -> StatusDesk.serving(node.name(), market.trouble(), List.of()),
-                revoked::contains,
-                revoked::isCurrent);
-        first.call(() -> {
-            first.network().listen(node.address(), TraderMessage.MAX_FRAME_BYTES, desk);
-            return desk;
-        });
+        start.answerStatus(NodeConfig.FEED, market::trouble, revoked);
         start.serve(revoked);
     }
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
-        description = "Run one replica, gateway, ledger or feed in the foreground, logging to standard error.")
+        description = "Run one replica, gateway, ledger, feed or API in the foreground, logging to standard error.")
 final class NodeCommand extends ClusterCommand {
     @Parameters(paramLabel = "NODE")
     private String name;
@@ -50,6 +50,7 @@ final class NodeCommand extends ClusterCommand {
                 case NodeConfig.GATEWAY -> GatewayProcess.run(start);
                 case NodeConfig.LEDGER -> LedgerProcess.run(start);
                 case NodeConfig.FEED -> FeedProcess.run(start);
+                case NodeConfig.API -> ApiProcess.run(start);
                 default -> ReplicaProcess.run(start);
             }
         }

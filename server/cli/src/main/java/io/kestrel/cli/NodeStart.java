@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.gateway.StatusDesk;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.monitoring.Probes;
 import io.kestrel.monitoring.WebServer;
@@ -15,13 +16,16 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, its probes and its warm-up. */
@@ -70,6 +74,20 @@ record NodeStart(
             followOthers.accept(config());
             watch.onGrowth(loop, followOthers);
             return revoked;
+        });
+    }
+
+    /** For a node that takes nothing else at its address. */
+    void answerStatus(String kind, Supplier<String> trouble, RevokedKeys revoked) {
+        var desk = new StatusDesk(
+                loop,
+                kind,
+                () -> StatusDesk.serving(node.name(), trouble.get(), List.of()),
+                revoked::contains,
+                revoked::isCurrent);
+        loop.call(() -> {
+            loop.network().listen(node.address(), TraderMessage.MAX_FRAME_BYTES, desk);
+            return desk;
         });
     }
 

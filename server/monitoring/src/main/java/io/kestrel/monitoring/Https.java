@@ -19,7 +19,7 @@ public final class Https {
                 .context();
     }
 
-    static SslContext serving(Certificates files, NodeConfig node) throws IOException {
+    public static SslContext serving(Certificates files, NodeConfig node) throws IOException {
         return build(SslContextBuilder.forServer(
                         files.certificateOf(node).toFile(),
                         files.privateKeyOf(node).toFile())

@@ -66,10 +66,7 @@ public final class WebServer implements AutoCloseable {
     public WebServer(Address address, @Nullable SslContext tls, Map<String, Page> pages) {
         this.pages = pages;
         this.tls = tls;
-        InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
-        if (tls == null && (local.isUnresolved() || !local.getAddress().isLoopbackAddress())) {
-            throw new IllegalArgumentException("serving HTTP on " + address + " needs TLS");
-        }
+        InetSocketAddress local = socketFor(address, tls);
         sockets =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http", true), EpollIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
@@ -90,6 +87,21 @@ public final class WebServer implements AutoCloseable {
             throw new KestrelException(
                     "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
         }
+    }
+
+    /** Refuses any but a loopback address without TLS. */
+    public static InetSocketAddress socketFor(Address address, @Nullable SslContext tls) {
+        InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
+        if (tls == null && (local.isUnresolved() || !local.getAddress().isLoopbackAddress())) {
+            throw new IllegalArgumentException("serving HTTP on " + address + " needs TLS");
+        }
+        return local;
+    }
+
+    /** Without TLS, any web site could otherwise point its own name here, and read through the operator's browser. */
+    public static boolean namesLoopback(HttpRequest request) {
+        String host = request.headers().get(HttpHeaderNames.HOST);
+        return host == null || LOOPBACK.matcher(host).matches();
     }
 
     public int port() {
@@ -121,7 +133,7 @@ public final class WebServer implements AutoCloseable {
     }
 
     /** Past the handlers, since TLS would first wait to say goodbye. */
-    private static void drop(Channel channel) {
+    public static void drop(Channel channel) {
         ChannelHandlerContext first = channel.pipeline().firstContext();
         if (first != null) {
             first.close();
@@ -132,10 +144,8 @@ public final class WebServer implements AutoCloseable {
         if (request.decoderResult().isFailure()) {
             return Page.line(400, "this is not an HTTP request");
         }
-        String host = request.headers().get(HttpHeaderNames.HOST);
         Page page = pages.get(new QueryStringDecoder(request.uri()).rawPath());
-        if (tls == null && host != null && !LOOPBACK.matcher(host).matches()) {
-            // Any web site could otherwise point its own name here, and read through the operator's browser.
+        if (tls == null && !namesLoopback(request)) {
             return Page.line(403, "use localhost or a loopback address as the host's name");
         }
         if (page == null) {

@@ -77,6 +77,11 @@ public final class Cluster implements AutoCloseable {
         return new Cluster(file, givenKey == null ? key(Identity.RECOVERY) : givenKey);
     }
 
+    /** The same, acting with that key, which is made from the cluster's secret. */
+    public Cluster actingAs(Identity identity) throws IOException {
+        return new Cluster(file, key(identity));
+    }
+
     /** Whether it acts with a key that it was given, which can be revoked. */
     public boolean hasGivenKey() {
         return givenKey != null;

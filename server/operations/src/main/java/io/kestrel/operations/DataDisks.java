@@ -23,7 +23,7 @@ public final class DataDisks {
 
     public static void requireFit(Path clusterFile, NodeConfig node) throws IOException {
         if (node.group().equals(NodeConfig.GATEWAY)
-                || node.isFeed()
+                || node.isService()
                 || !node.jdbcUrl().isEmpty()) {
             return;
         }

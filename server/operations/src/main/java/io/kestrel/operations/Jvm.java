@@ -72,7 +72,7 @@ public final class Jvm {
                     "-XX:Tier4MinInvocationThreshold=6000",
                     "-XX:Tier4CompileThreshold=150000",
                     "-XX:Tier4BackEdgeThreshold=400000"));
-        } else if (!node.isFeed()) {
+        } else if (!node.isService()) {
             // The first touch of a page can stall a virtual machine for milliseconds.
             flags.add("-XX:+AlwaysPreTouch");
         }
@@ -108,7 +108,7 @@ public final class Jvm {
 
     /** The code that a node runs only as the other parties of its warm-up. */
     private static Stream<String> packagesOnlyPractised(NodeConfig node) {
-        if (node.isFeed()) {
+        if (node.isService()) {
             return Stream.of();
         }
         String kind = node.isReplica() ? Streams.kind(node.group()) : node.group();

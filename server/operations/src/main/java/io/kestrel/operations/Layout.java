@@ -166,7 +166,7 @@ public final class Layout {
                 "--port",
                 port,
                 1,
-                65_536 - 2 * (groupByName.size() + gatewayCount() + replicas - 1) - NewFeeds.PORTS * feeds);
+                65_536 - 2 * (groupByName.size() + gatewayCount() + replicas - 1) - NewServices.PORTS * feeds);
 
         List<NodeConfig> nodes = new ArrayList<>();
         int heapMib = heapMib(groupByName.size() + replicas - 1 + feeds);
@@ -188,9 +188,9 @@ public final class Layout {
                     .withPorts(NodeConfig.Ports.NONE.withHttp(nextPort + 1)));
         }
         boolean withheld = feedIfOpen && configOf(nodes).usesTls();
-        for (int i = 1; i <= feeds && !withheld; i++, nextPort += NewFeeds.PORTS) {
+        for (int i = 1; i <= feeds && !withheld; i++, nextPort += NewServices.PORTS) {
             NodeConfig plain = node("feed-" + i, NodeConfig.FEED, nodes.size(), nextPort, home, heapMib);
-            nodes.add(NewFeeds.of(plain.name(), plain.address(), plain.dataDir(), heapMib));
+            nodes.add(NewServices.feed(plain.name(), plain.address(), plain.dataDir(), heapMib));
         }
         return configOf(nodes);
     }

@@ -57,7 +57,7 @@ public final class RollWatch {
         return switch (node.isReplica() ? Streams.kind(node.group()) : node.group()) {
             case "oms", "matching" -> !kind.equals(Streams.kind(node.group()));
             case "bus" -> group.equals("oms-1");
-            case NodeConfig.GATEWAY, NodeConfig.FEED -> kind.equals("matching");
+            case NodeConfig.GATEWAY, NodeConfig.FEED, NodeConfig.API -> kind.equals("matching");
             default -> false;
         };
     }

@@ -64,6 +64,10 @@ final class Accounts {
         namesKept = true;
     }
 
+    Instrument instrument(int id) {
+        return listings.definition(id);
+    }
+
     boolean lists(Trade trade) {
         return listings.has(trade.instrument);
     }

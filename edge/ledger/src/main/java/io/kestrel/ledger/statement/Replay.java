@@ -235,6 +235,10 @@ final class Replay {
         return visitor;
     }
 
+    int periodsBegun() {
+        return periodsBegun;
+    }
+
     int closings() {
         return closings;
     }

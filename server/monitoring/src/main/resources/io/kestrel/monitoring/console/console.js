@@ -11,7 +11,7 @@ const grouped = digits => BigInt(digits).toLocaleString('en');
 const rounded = value => value.toLocaleString('en', {maximumSignificantDigits: 3});
 const rate = value => Math.round(value).toLocaleString('en', {notation: value < 1e5 ? 'standard' : 'compact', maximumFractionDigits: 1});
 const wait = ms => ms < 1000 ? `${rounded(ms)} ms` : `${rounded(ms / 1000)} s`;
-const isReplicated = group => !['gateway', 'ledger', 'feed'].includes(group);
+const isReplicated = group => !['gateway', 'ledger', 'feed', 'api'].includes(group);
 
 function size(bytes) {
   const power = Math.min(3, Math.floor(Math.log2(Math.max(1, bytes)) / 10));

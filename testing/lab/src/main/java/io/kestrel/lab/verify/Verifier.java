@@ -76,7 +76,7 @@ public final class Verifier {
                 .filter(node -> !node.isHealthy()
                         && !node.role().equals("serving")
                         && !node.group().equals(NodeConfig.GATEWAY)
-                        && !node.config().isFeed())
+                        && !node.config().isService())
                 .forEach(node -> findings.accept("not checked: " + node.name() + " is " + node.role()));
         verifier.checkStates(status);
         new LedgerCheck(cluster, findings).check(status, verifier.checkStreams(status), verifier::isAtRest);

@@ -1,11 +1,14 @@
 package io.kestrel.lab.statement;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.Piece;
 import io.kestrel.ledger.RecordSource;
+import io.kestrel.ledger.statement.AccountHistory;
+import io.kestrel.ledger.statement.AccountHistory.Cursor;
 import io.kestrel.ledger.statement.Bookkeeper;
 import io.kestrel.ledger.statement.DailyStatement;
 import io.kestrel.ledger.statement.DailyStatement.Line;
@@ -66,6 +69,10 @@ class StatementOrderTest {
     private Random posting = new Random(0);
     private int playedVolumes;
 
+    private final List<String> polled = new ArrayList<>();
+    private Cursor pollsFrom = Cursor.from(FIRST.toEpochDay() * DAY_MS);
+    private boolean polls;
+
     @ParameterizedTest(name = "{0} x {1} groups, rules {2}, seed {3}")
     @CsvSource({
         "1,2,3,1",
@@ -82,6 +89,7 @@ class StatementOrderTest {
     void daysListWhatWasAppliedInItsOrderAndNeverChange(int omsGroups, int matchers, int rules, long seed) {
         random = new Random(seed);
         posting = new Random(-seed);
+        polls = rules > 2;
         open(omsGroups, matchers, rules);
         IntStream.rangeClosed(1, groups)
                 .forEach(group -> keepers.add(new Bookkeeper(List.of(folder), group, 40, this::readPosted)));
@@ -113,6 +121,9 @@ class StatementOrderTest {
                     .forEach(line -> note(listed, line.account(), line.reference()));
         }
         assertThat(printed).isNotEmpty();
+        if (rules > 2) {
+            assertPagedAsApplied();
+        }
         assertThat(playedVolumes).isGreaterThan(100);
         assertThat(applied.values()).allMatch(references -> references.size() > 50);
         if (rules == 2 && groups > 1) {
@@ -181,7 +192,38 @@ class StatementOrderTest {
         assertThat(outcomes.get(1)).isEqualTo(outcomes.get(0));
     }
 
+    /** Account 1 has been polling for its fills all along, and the others start now. */
+    private void assertPagedAsApplied() {
+        for (int account = 1; account <= ACCOUNTS; account++) {
+            List<String> fills = account == 1 ? polled : new ArrayList<>();
+            Cursor next = account == 1 ? pollsFrom : Cursor.from((FIRST.toEpochDay() - 400) * DAY_MS);
+            for (int before = -1; before < fills.size(); ) {
+                before = fills.size();
+                next = pageFills(account, next, fills, this::close);
+            }
+            assertThat(fills)
+                    .isEqualTo(requireNonNull(applied.get(account)).stream()
+                            .filter(reference -> !reference.startsWith("t"))
+                            .toList());
+        }
+    }
+
+    private Cursor pageFills(int account, Cursor from, List<String> fills, DailyStatement.Closer closer) {
+        var history = new AccountHistory(floor.ledger(stream -> 0), List.of(this::askDaybook), groups, closer, nowMs);
+        for (Cursor next = from; ; ) {
+            var page = history.page(account, AccountHistory.Fill.class, next, 1 + posting.nextInt(20));
+            page.items().forEach(fill -> fills.add(fill.id().toString()));
+            next = Cursor.parse(page.next().toString());
+            if (!page.more()) {
+                return next;
+            }
+        }
+    }
+
     private void step() {
+        if (polls && posting.nextInt(30) == 0) {
+            pollsFrom = pageFills(1, pollsFrom, polled, () -> "it is not asked");
+        }
         if (posting.nextInt(5) == 0) {
             post();
         }

@@ -1,0 +1,162 @@
+package io.kestrel.api;
+
+import static io.kestrel.api.Route.Access.ACCOUNT;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.OmsClient;
+import io.kestrel.ledger.statement.AccountHistory;
+import io.kestrel.ledger.statement.AccountHistory.Cursor;
+import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What an account's key may ask about its own account, and a read or admin key about any. */
+final class AccountCalls {
+    private static final int MOST_ITEMS = 1_000;
+
+    private final Supplier<Backend> backend;
+
+    private record Account(Backend backend, int number, OmsClient holder) {
+        ObjectNode answer() {
+            return JsonNodeFactory.instance.objectNode().put("account", number);
+        }
+    }
+
+    AccountCalls(Supplier<Backend> backend) {
+        this.backend = backend;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                route("/v1/balances", (account, fields) -> balances(account)),
+                route("/v1/orders", AccountCalls::orders, "after"),
+                route("/v1/fills", AccountCalls::fills, "from", "after", "limit"),
+                route("/v1/transfers", AccountCalls::transfers, "from", "after", "limit"));
+    }
+
+    private Route route(String path, BiFunction<Account, Fields, JsonNode> call, String... fields) {
+        return Route.get(
+                path,
+                ACCOUNT,
+                (caller, given) -> call.apply(admit(requireNonNull(caller), given), given),
+                Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new));
+    }
+
+    private Account admit(Identity caller, Fields fields) {
+        Backend now = backend.get();
+        if (!caller.scope().isOfAccount()) {
+            now.requireUnrevoked(caller, now.venue.groups().get(0));
+            int number = (int) fields.number("account", 1, Integer.MAX_VALUE);
+            return new Account(now, number, now.holderOf(number));
+        }
+        if (!fields.optional("account").orElse(caller.subject()).equals(caller.subject())) {
+            throw new Refusal(403, "this key is for account " + caller.subject());
+        }
+        int number = Integer.parseInt(caller.subject());
+        OmsClient holder = now.holderOf(number);
+        now.requireUnrevoked(caller, holder);
+        return new Account(now, number, holder);
+    }
+
+    private static JsonNode balances(Account account) {
+        List<OmsReply.Balance> all = new ArrayList<>();
+        account.holder.balances(OmsCall.GetBalances.of(account.number), all::add);
+        Catalogue known = account.backend.catalogue.get();
+        Catalogue catalogue = all.stream().allMatch(held -> known.assets().containsKey(held.asset()))
+                ? known
+                : account.backend.catalogue.fresh();
+        ObjectNode out = account.answer();
+        ArrayNode list = out.putArray("balances");
+        for (OmsReply.Balance held : all) {
+            Asset asset = catalogue.asset(held.asset());
+            list.addObject()
+                    .put("asset", Catalogue.nameOf(asset))
+                    .put("available", asset.amount(held.available()))
+                    .put("frozen", asset.amount(held.frozen()));
+        }
+        return out;
+    }
+
+    private static JsonNode orders(Account account, Fields fields) {
+        long after = fields.number("after", 0, Long.MAX_VALUE, 0);
+        var page = account.holder.query(new OmsCall.GetOpenOrders(account.number, after), OmsReply.OpenOrders.class);
+        Catalogue known = account.backend.catalogue.get();
+        Catalogue catalogue =
+                page.orders().stream().allMatch(order -> known.listings().containsKey(order.instrument()))
+                        ? known
+                        : account.backend.catalogue.fresh();
+        ObjectNode out = account.answer();
+        ArrayNode list = out.putArray("orders");
+        for (OmsReply.Order order : page.orders()) {
+            Instrument instrument =
+                    requireNonNull(catalogue.listings().get(order.instrument())).instrument();
+            list.addObject()
+                    .put("order", Long.toString(order.request()))
+                    .put("symbol", instrument.symbol())
+                    .put("side", order.buy() ? "buy" : "sell")
+                    .put("price", Catalogue.price(instrument, order.price()))
+                    .put("open", Catalogue.quantity(instrument, order.open()))
+                    .put("filled", Catalogue.quantity(instrument, order.filled()));
+            after = order.request();
+        }
+        return out.put("next", Long.toString(after)).put("more", page.more());
+    }
+
+    private static JsonNode fills(Account account, Fields fields) {
+        return page(
+                account,
+                fields,
+                AccountHistory.Fill.class,
+                "fills",
+                (fill, out) -> out.put("trade_id", fill.id().toString())
+                        .put("time", fill.timeMs())
+                        .put("order", Long.toString(fill.order()))
+                        .put("symbol", fill.instrument().symbol())
+                        .put("side", fill.buy() ? "buy" : "sell")
+                        .put("maker", fill.maker())
+                        .put("price", Catalogue.price(fill.instrument(), fill.price()))
+                        .put("quantity", Catalogue.quantity(fill.instrument(), fill.lots()))
+                        .put("fee", fill.feeAsset().amount(fill.feeUnits()))
+                        .put("fee_asset", Catalogue.nameOf(fill.feeAsset())));
+    }
+
+    private static JsonNode transfers(Account account, Fields fields) {
+        return page(
+                account,
+                fields,
+                AccountHistory.Transfer.class,
+                "transfers",
+                (moved, out) -> out.put("id", moved.key())
+                        .put("time", moved.timeMs())
+                        .put("asset", Catalogue.nameOf(moved.asset()))
+                        .put("amount", moved.asset().amount(moved.units())));
+    }
+
+    private static <T extends AccountHistory.Item> JsonNode page(
+            Account account, Fields fields, Class<T> kind, String name, BiConsumer<T, ObjectNode> writer) {
+        if (fields.optional("after").isPresent() && fields.optional("from").isPresent()) {
+            throw new Refusal(400, "give 'from' or 'after', not both");
+        }
+        Cursor from = fields.optional("after")
+                .map(Cursor::parse)
+                .orElseGet(() -> Cursor.from(fields.timeMs("from", System.currentTimeMillis() - MarketHistory.DAY_MS)));
+        int limit = (int) fields.number("limit", 1, MOST_ITEMS, 100);
+        AccountHistory.Page<T> page = account.backend.history().page(account.number, kind, from, limit);
+        ObjectNode out = account.answer();
+        ArrayNode list = out.putArray(name);
+        page.items().forEach(item -> writer.accept(item, list.addObject()));
+        return out.put("next", page.next().toString()).put("more", page.more());
+    }
+}

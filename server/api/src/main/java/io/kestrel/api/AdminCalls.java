@@ -1,0 +1,98 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.OmsClient;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Venue;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.OmsChange;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** The back office. Each change is made with the caller's own key, so the audit trail names it, and each is safe to repeat. */
+final class AdminCalls {
+    private static final Map<String, Scope> SCOPES = Map.of("trade", Scope.TRADE, "watch", Scope.WATCH);
+
+    private final Supplier<Backend> backend;
+
+    AdminCalls(Supplier<Backend> backend) {
+        this.backend = backend;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                route("/v1/accounts", AdminCalls::addAccount, "account"),
+                route("/v1/keys", (venue, fields) -> issue(fields), "account", "scope", "serial"),
+                route("/v1/revocations", AdminCalls::revoke, "account", "scope", "serial"),
+                route("/v1/transfers", this::transfer, "id", "account", "asset", "amount"));
+    }
+
+    private Route route(String path, BiFunction<Venue, Fields, JsonNode> call, String... fields) {
+        return Route.post(
+                path,
+                (caller, given) -> {
+                    Backend now = backend.get();
+                    now.requireUnrevoked(
+                            requireNonNull(caller), now.venue.groups().get(0));
+                    try (Cluster asCaller = now.cluster.actingAs(caller)) {
+                        return call.apply(asCaller.venue().within(Backend.TIMEOUT), given);
+                    }
+                },
+                fields);
+    }
+
+    private static JsonNode addAccount(Venue venue, Fields fields) {
+        int account = (int) fields.number("account", 1, AccountRange.MAX_ACCOUNT);
+        return answer(account).put("repeated", venue.addAccounts(account, account, 0) == 0);
+    }
+
+    private JsonNode issue(Fields fields) {
+        Backend now = backend.get();
+        Identity key = keyIn(fields);
+        int account = Integer.parseInt(key.subject());
+        OmsClient holder = now.holderOf(account);
+        if (now.isRevoked(key, holder)) {
+            throw new Refusal(409, "that key is revoked; ask for a higher serial");
+        }
+        return answer(account).put("key", Keys.format(now.cluster.key(key)));
+    }
+
+    private static JsonNode revoke(Venue venue, Fields fields) {
+        Identity key = keyIn(fields);
+        venue.changeEverywhere(new OmsChange.Revoke(key));
+        return answer(Integer.parseInt(key.subject())).put("revoked", true);
+    }
+
+    private JsonNode transfer(Venue venue, Fields fields) {
+        int account = (int) fields.number("account", 1, Integer.MAX_VALUE);
+        // Not from the shared catalogue: a unit that is a second old could move the wrong amount.
+        Asset asset = Catalogue.asset(venue.assets(), fields.text("asset"));
+        var movement = new OmsChange.Movement(account, asset.id(), Catalogue.units(asset, fields.text("amount")));
+        var transfer = new OmsChange.Transfer(fields.text("id"), List.of(movement));
+        backend.get().holderOf(account);
+        return answer(account).put("repeated", venue.transfer(transfer).repeated());
+    }
+
+    private static Identity keyIn(Fields fields) {
+        Scope scope = SCOPES.get(fields.text("scope"));
+        if (scope == null) {
+            throw new Refusal(400, "'scope' must be trade or watch");
+        }
+        long account = fields.number("account", 1, AccountRange.MAX_ACCOUNT);
+        return new Identity(scope, Long.toString(account), (int) fields.number("serial", 1, 999_999_999));
+    }
+
+    private static ObjectNode answer(int account) {
+        return JsonNodeFactory.instance.objectNode().put("account", account);
+    }
+}

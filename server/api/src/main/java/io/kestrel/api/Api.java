@@ -1,0 +1,90 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.monitoring.Https;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The API of one process. It reads with a read key of the node's name, so replicas and ledgers hold it to one key's share. */
+public final class Api {
+    private static final long FOLLOW_NS = 500_000_000;
+
+    private final Cluster cluster;
+    private final Identity reader;
+    private final MarketFollower follower;
+    private final Port port;
+    private volatile Backend backend;
+
+    /** Listens at once. */
+    public Api(Cluster cluster, NodeConfig node, Consumer<String> log) throws IOException {
+        this.cluster = cluster;
+        reader = new Identity(Scope.READ, node.name(), 1);
+        backend = new Backend(cluster.actingAs(reader));
+        var history = new MarketHistory(node.dataDir());
+        follower = new MarketFollower(history);
+        NodeConfig.Api settings = node.api().orElseThrow();
+        var desk = new Desk(
+                routes(() -> backend, history, follower), cluster.secrets().keys(), settings.callsASecond(), log);
+        port = new Port(
+                new Address(node.address().host(), settings.port()),
+                cluster.config().usesTls() ? Https.serving(cluster.secrets().certificates(), node) : null,
+                desk);
+    }
+
+    static List<Route> routes(Supplier<Backend> backend, MarketHistory history, MarketFollower follower)
+            throws IOException {
+        JsonNode description;
+        try (InputStream json = requireNonNull(Api.class.getResourceAsStream("openapi.json"))) {
+            description = new ObjectMapper().readTree(json);
+        }
+        return Stream.of(
+                        List.of(Route.get("/v1/openapi.json", Route.Access.ANYONE, (caller, fields) -> description)),
+                        new MarketCalls(backend, history, follower).routes(),
+                        new AccountCalls(backend).routes(),
+                        new AdminCalls(backend).routes())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Takes in a changed file. Calls that are under way fail, and can be repeated. */
+    public void onGrowth() {
+        Backend old = backend;
+        try {
+            backend = new Backend(cluster.actingAs(reader));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        old.cluster.close();
+    }
+
+    /** Takes in new trades, and rests if that was all of them. Call it over and over, on a thread that may block. */
+    public void follow() {
+        Backend now = backend;
+        if (!follower.step(now::record, now.venue.groups().size())) {
+            LockSupport.parkNanos(FOLLOW_NS);
+        }
+    }
+
+    /** Why it cannot answer about trades; empty if it can. */
+    public String trouble() {
+        return follower.trouble();
+    }
+
+    public void stopListening() {
+        port.close();
+    }
+}

@@ -1,0 +1,83 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
+import io.kestrel.ledger.Copies;
+import io.kestrel.ledger.LedgerClient;
+import io.kestrel.ledger.Ledgers;
+import io.kestrel.ledger.RecordSource;
+import io.kestrel.ledger.statement.AccountHistory;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.DayCloser;
+import io.kestrel.operations.Venue;
+import io.kestrel.platform.Identity;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster as one version of its file describes it, reached with the API's own read key. For any thread. */
+final class Backend {
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    final Cluster cluster;
+    final Venue venue;
+    final Recent<Catalogue> catalogue;
+
+    private final Map<OmsClient, Revocations> revocations = new HashMap<>();
+
+    Backend(Cluster cluster) {
+        this.cluster = cluster;
+        venue = cluster.venue().within(TIMEOUT);
+        catalogue = new Recent<>(Duration.ofSeconds(1), () -> Catalogue.of(venue));
+        venue.groups().forEach(group -> revocations.put(group, new Revocations(group)));
+    }
+
+    /** Every revocation goes to every group, and only the first has all the older ones of keys that are no account's. */
+    boolean isRevoked(Identity key, OmsClient holder) {
+        OmsClient group = key.scope().isOfAccount() ? holder : venue.groups().get(0);
+        return requireNonNull(revocations.get(group)).contain(key);
+    }
+
+    void requireUnrevoked(Identity key, OmsClient holder) {
+        if (isRevoked(key, holder)) {
+            throw new Refusal(401, "the key is revoked");
+        }
+    }
+
+    OmsClient holderOf(int account) {
+        try {
+            return venue.holderOf(account);
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(404, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** For one thread. */
+    RecordSource record() {
+        return new Copies(ledgers());
+    }
+
+    /** For one thread. */
+    AccountHistory history() {
+        RecordSource record = record();
+        return new AccountHistory(
+                record,
+                List.copyOf(ledgers()),
+                venue.groups().size(),
+                new DayCloser(cluster, record),
+                System.currentTimeMillis());
+    }
+
+    private List<LedgerClient> ledgers() {
+        List<LedgerClient> ledgers = Ledgers.all(cluster.config()).stream()
+                .map(ledger -> new LedgerClient(cluster.node(ledger.name())))
+                .toList();
+        if (ledgers.isEmpty()) {
+            throw new KestrelException("the cluster has no ledger");
+        }
+        return ledgers;
+    }
+}

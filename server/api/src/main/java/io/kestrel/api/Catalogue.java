@@ -1,0 +1,85 @@
+package io.kestrel.api;
+
+import io.kestrel.operations.Venue;
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsReply;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The venue's instruments and assets at one time, by their numbers. */
+record Catalogue(Map<Integer, OmsReply.Listing> listings, Map<Integer, Asset> assets) {
+    static Catalogue of(Venue venue) {
+        var catalogue = new Catalogue(new LinkedHashMap<>(), new LinkedHashMap<>());
+        venue.instruments()
+                .forEach(listing -> catalogue.listings.put(listing.instrument().id(), listing));
+        venue.assets().forEach(asset -> catalogue.assets.put(asset.id(), asset));
+        return catalogue;
+    }
+
+    Instrument instrument(String symbol) {
+        return listings.values().stream()
+                .map(OmsReply.Listing::instrument)
+                .filter(instrument -> instrument.symbol().equals(symbol))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(404, "there is no instrument " + Refusal.quoted(symbol)));
+    }
+
+    /** By its {@link #nameOf name}. */
+    static Asset asset(List<Asset> assets, String name) {
+        return assets.stream()
+                .filter(asset -> nameOf(asset).equals(name))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(404, "there is no asset " + Refusal.quoted(name)));
+    }
+
+    /** Asset 0 can be deposited before it has a unit. */
+    Asset asset(int id) {
+        return assets.getOrDefault(id, Asset.named(id, "", 0));
+    }
+
+    /** No symbol has a {@code #}. */
+    static String nameOf(Asset asset) {
+        return asset.symbol().isEmpty() ? "#" + asset.id() : asset.symbol();
+    }
+
+    static String price(Instrument instrument, long ticks) {
+        return new BigDecimal(instrument.tick())
+                .multiply(BigDecimal.valueOf(ticks))
+                .toPlainString();
+    }
+
+    static String quantity(Instrument instrument, long lots) {
+        return quantity(instrument, BigInteger.valueOf(lots));
+    }
+
+    static String quantity(Instrument instrument, BigInteger lots) {
+        return new BigDecimal(instrument.lot()).multiply(new BigDecimal(lots)).toPlainString();
+    }
+
+    /** Of a sum of ticks times lots. */
+    static String value(Instrument instrument, BigInteger tickLots) {
+        return new BigDecimal(instrument.tick())
+                .multiply(new BigDecimal(instrument.lot()))
+                .multiply(new BigDecimal(tickLots))
+                .toPlainString();
+    }
+
+    /** Nothing is rounded. */
+    static long units(Asset asset, String amount) {
+        if (!amount.matches("-?[0-9]{1,40}(\\.[0-9]{1,40})?")) {
+            throw new Refusal(400, "'amount' must be a plain decimal such as -1.50, not " + Refusal.quoted(amount));
+        }
+        BigDecimal[] units = new BigDecimal(amount).divideAndRemainder(new BigDecimal(asset.unit()));
+        if (units[1].signum() != 0 || units[0].signum() == 0) {
+            throw new Refusal(400, "'amount' must be a multiple of " + asset.unit() + ", and not zero");
+        }
+        if (units[0].abs().toBigInteger().bitLength() >= Long.SIZE) {
+            throw new Refusal(400, "'amount' may be " + asset.amount(Long.MAX_VALUE) + " at most");
+        }
+        return units[0].longValueExact();
+    }
+}

@@ -1,0 +1,198 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
+import io.kestrel.monitoring.Page;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Keys;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the sockets' one thread. */
+final class Desk implements AutoCloseable {
+    /** A ledger lets one key have 16 calls waiting. */
+    private static final int WORKERS = 12;
+
+    private static final int MOST_WAITING = 256;
+    private static final String BEARER = "Bearer ";
+
+    private final List<Route> routes;
+    private final Keys keys;
+    private final Limits limits;
+    private final Consumer<String> log;
+
+    /** Apart, so that callers with no key can hold up no account, and no account the back office. */
+    private final Map<Route.Access, ThreadPoolExecutor> workers = new EnumMap<>(Route.Access.class);
+
+    Desk(List<Route> routes, Keys keys, int callsASecond, Consumer<String> log) {
+        this.routes = routes;
+        this.keys = keys;
+        this.log = log;
+        limits = new Limits(callsASecond);
+        for (Route.Access access : Route.Access.values()) {
+            var waiting = new ArrayBlockingQueue<Runnable>(MOST_WAITING);
+            var threads = new DefaultThreadFactory("api", true);
+            workers.put(access, new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads));
+        }
+    }
+
+    /** Gives the response to {@code done}, on {@code thread}, which is the one that calls this. */
+    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> done) {
+        Identity caller = null;
+        String objection = "send a key as a bearer token";
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        try {
+            if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+                caller = keys.verify(authorization.substring(BEARER.length()));
+            }
+        } catch (MalformedException e) {
+            objection = String.valueOf(e.getMessage());
+        }
+        Limits.Share share = null;
+        try {
+            share = limits.admit(caller == null ? address : caller.toString(), System.nanoTime());
+            var uri = new QueryStringDecoder(request.uri());
+            Route route = routeOf(request.method().name(), uri.rawPath());
+            requireScope(route.access(), caller, objection);
+            queue(route, caller, fieldsOf(route, request, uri), share, thread, done);
+        } catch (RuntimeException e) {
+            if (share != null) {
+                share.onDone();
+            }
+            done.accept(failure(e));
+        }
+    }
+
+    @Override
+    public void close() {
+        workers.values().forEach(ThreadPoolExecutor::shutdownNow);
+    }
+
+    static FullHttpResponse error(int status, String cause) {
+        FullHttpResponse response = json(
+                status,
+                JsonNodeFactory.instance.objectNode().put("error", cause).toString());
+        if (status == 401) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        } else if (status == 429 || status == 503) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        return response;
+    }
+
+    private Route routeOf(String method, String path) {
+        List<Route> there =
+                routes.stream().filter(route -> route.path().equals(path)).toList();
+        return there.stream()
+                .filter(route -> route.method().equals(method))
+                .findFirst()
+                .orElseThrow(() -> there.isEmpty()
+                        ? new Refusal(404, "no such path; see /v1/openapi.json")
+                        : new Refusal(405, "this path takes " + there.get(0).method()));
+    }
+
+    private static void requireScope(Route.Access access, @Nullable Identity caller, String objection) {
+        if (access == Route.Access.ANYONE) {
+            return;
+        }
+        if (caller == null) {
+            throw new Refusal(401, objection);
+        }
+        // That one cannot be revoked.
+        boolean admin = caller.scope() == Scope.ADMIN && caller.isOutside();
+        if (!admin && access == Route.Access.ADMIN) {
+            throw new Refusal(403, "this needs an admin key");
+        }
+        if (!admin && caller.scope() != Scope.READ && !caller.scope().isOfAccount()) {
+            throw new Refusal(403, "this needs an account's key, or a read or admin key");
+        }
+    }
+
+    private static Fields fieldsOf(Route route, FullHttpRequest request, QueryStringDecoder uri) {
+        boolean posts = route.method().equals("POST");
+        if (posts && !uri.rawQuery().isEmpty()) {
+            throw new Refusal(400, "this call takes a JSON body, and no query");
+        }
+        Fields fields =
+                posts ? Fields.ofJson(ByteBufUtil.getBytes(request.content())) : Fields.ofQuery(uri.parameters());
+        fields.requireOnly(route.fields());
+        return fields;
+    }
+
+    private void queue(
+            Route route,
+            @Nullable Identity caller,
+            Fields fields,
+            Limits.Share share,
+            Executor thread,
+            Consumer<FullHttpResponse> done) {
+        requireNonNull(workers.get(route.access())).execute(() -> {
+            FullHttpResponse response = answer(route, caller, fields);
+            thread.execute(() -> {
+                share.onDone();
+                done.accept(response);
+            });
+        });
+    }
+
+    private FullHttpResponse answer(Route route, @Nullable Identity caller, Fields fields) {
+        try {
+            FullHttpResponse response =
+                    json(200, route.handler().answer(caller, fields).toString());
+            if (route.access() == Route.Access.ANYONE) {
+                response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+            }
+            return response;
+        } catch (KestrelException e) {
+            // The cause may name the cluster's hosts, or other accounts.
+            boolean inside = caller != null
+                    && route.access() != Route.Access.ANYONE
+                    && !caller.scope().isOfAccount();
+            return inside ? failure(e) : error(503, "the venue cannot answer that just now");
+        } catch (IOException | RuntimeException e) {
+            return failure(e);
+        }
+    }
+
+    private FullHttpResponse failure(Exception e) {
+        String cause = String.valueOf(e.getMessage());
+        if (e instanceof Refusal refusal) {
+            return error(refusal.status, cause);
+        } else if (e instanceof IllegalArgumentException) {
+            return error(400, cause);
+        } else if (e instanceof OmsClient.Refused) {
+            return error(409, cause);
+        } else if (e instanceof KestrelException) {
+            return error(503, cause);
+        } else if (e instanceof RejectedExecutionException) {
+            return error(503, "too many calls are already waiting");
+        }
+        log.accept("a call has failed: " + e);
+        return error(500, "the call has failed; the API's log says why");
+    }
+
+    private static FullHttpResponse json(int status, String body) {
+        return Page.response(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,221 @@
+package io.kestrel.api;
+
+import static io.kestrel.api.Route.Access.ANYONE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.Book;
+import io.kestrel.client.KestrelException;
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Trade;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What anyone may ask. */
+final class MarketCalls {
+    private static final int MOST_LEVELS = 200;
+    private static final int MOST_CANDLES = 1_000;
+    private static final Duration BOOK_LIFE = Duration.ofSeconds(1);
+    private static final Map<String, Integer> MINUTES =
+            Map.of("1m", 1, "5m", 5, "15m", 15, "1h", 60, "4h", 240, "1d", 1_440);
+
+    private final Supplier<Backend> backend;
+    private final MarketHistory history;
+    private final MarketFollower follower;
+    private final Map<Integer, Recent<Top>> books = new ConcurrentHashMap<>();
+    private final Recent<JsonNode> tickers = new Recent<>(Duration.ofSeconds(1), this::allTickers);
+
+    private record Level(long price, BigInteger lots) {}
+
+    private record Top(long timeMs, List<Level> bids, List<Level> asks) {}
+
+    MarketCalls(Supplier<Backend> backend, MarketHistory history, MarketFollower follower) {
+        this.backend = backend;
+        this.history = history;
+        this.follower = follower;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/assets", ANYONE, (caller, fields) -> assets()),
+                Route.get("/v1/instruments", ANYONE, (caller, fields) -> instruments()),
+                Route.get("/v1/book", ANYONE, (caller, fields) -> book(fields), "symbol", "depth"),
+                Route.get("/v1/trades", ANYONE, (caller, fields) -> trades(fields), "symbol", "limit"),
+                Route.get(
+                        "/v1/candles",
+                        ANYONE,
+                        (caller, fields) -> candles(fields),
+                        "symbol",
+                        "interval",
+                        "from",
+                        "limit"),
+                Route.get("/v1/tickers", ANYONE, (caller, fields) -> tickers(fields), "symbol"));
+    }
+
+    private JsonNode assets() {
+        ObjectNode out = JsonNodeFactory.instance.objectNode();
+        ArrayNode list = out.putArray("assets");
+        catalogue()
+                .assets()
+                .values()
+                .forEach(asset -> list.addObject()
+                        .put("id", asset.id())
+                        .put("symbol", Catalogue.nameOf(asset))
+                        .put("unit", asset.unit()));
+        return out;
+    }
+
+    private JsonNode instruments() {
+        Catalogue catalogue = catalogue();
+        ObjectNode out = JsonNodeFactory.instance.objectNode();
+        ArrayNode list = out.putArray("instruments");
+        for (OmsReply.Listing listing : catalogue.listings().values()) {
+            Instrument instrument = listing.instrument();
+            list.addObject()
+                    .put("id", instrument.id())
+                    .put("symbol", instrument.symbol())
+                    .put("base", Catalogue.nameOf(catalogue.asset(instrument.base())))
+                    .put("quote", Catalogue.nameOf(catalogue.asset(instrument.quote())))
+                    .put("tick", instrument.tick())
+                    .put("lot", instrument.lot())
+                    .put("state", listing.state().name().toLowerCase(Locale.ROOT))
+                    .put("phase", listing.rules().phase().name().toLowerCase(Locale.ROOT));
+        }
+        return out;
+    }
+
+    private JsonNode book(Fields fields) {
+        long depth = fields.number("depth", 1, MOST_LEVELS, 20);
+        Instrument instrument = catalogue().instrument(fields.text("symbol"));
+        Top top = books.computeIfAbsent(instrument.id(), id -> new Recent<>(BOOK_LIFE, () -> readTop(instrument)))
+                .get();
+        ObjectNode out = about(instrument).put("time", top.timeMs);
+        for (boolean buy : List.of(true, false)) {
+            ArrayNode side = out.putArray(buy ? "bids" : "asks");
+            (buy ? top.bids : top.asks)
+                    .stream()
+                            .limit(depth)
+                            .forEach(level -> side.addObject()
+                                    .put("price", Catalogue.price(instrument, level.price))
+                                    .put("quantity", Catalogue.quantity(instrument, level.lots)));
+        }
+        return out;
+    }
+
+    private Top readTop(Instrument instrument) {
+        Cluster cluster = backend.get().cluster;
+        long timeMs = System.currentTimeMillis();
+        Book book = cluster.connections()
+                .book(cluster.config().members("matching-" + instrument.matchingGroup()), instrument);
+        List<List<Level>> sides = Stream.of(true, false)
+                .map(buy -> book.levels(buy).entrySet().stream()
+                        .limit(MOST_LEVELS)
+                        .map(level -> new Level(level.getKey(), level.getValue()))
+                        .toList())
+                .toList();
+        return new Top(timeMs, sides.get(0), sides.get(1));
+    }
+
+    private JsonNode trades(Fields fields) {
+        int limit = (int) fields.number("limit", 1, MarketHistory.MOST_TRADES, 50);
+        Instrument instrument = catalogue().instrument(fields.text("symbol"));
+        List<Trade> latest = current().latest(instrument.id());
+        ObjectNode out = about(instrument);
+        ArrayNode list = out.putArray("trades");
+        for (Trade trade : latest.subList(Math.max(0, latest.size() - limit), latest.size())) {
+            list.addObject()
+                    .put("trade_id", trade.id().toString())
+                    .put("time", trade.timeMs)
+                    .put("price", Catalogue.price(instrument, trade.price))
+                    .put("quantity", Catalogue.quantity(instrument, trade.quantity))
+                    .put("taker_side", trade.takerBuys ? "buy" : "sell");
+        }
+        return out;
+    }
+
+    private JsonNode candles(Fields fields) {
+        Integer minutes = MINUTES.get(fields.text("interval"));
+        if (minutes == null) {
+            throw new Refusal(400, "'interval' must be 1m, 5m, 15m, 1h, 4h or 1d");
+        }
+        long lengthMs = minutes * MarketHistory.MINUTE_MS;
+        long limit = fields.number("limit", 1, MOST_CANDLES, 100);
+        long fromMs = fields.timeMs("from", Math.max(0, System.currentTimeMillis() - (limit - 1) * lengthMs));
+        fromMs -= fromMs % lengthMs;
+        Instrument instrument = catalogue().instrument(fields.text("symbol"));
+        ObjectNode out = about(instrument);
+        ArrayNode list = out.putArray("candles");
+        current()
+                .candles(instrument.id(), lengthMs, fromMs, fromMs + limit * lengthMs)
+                .forEach((startMs, candle) ->
+                        put(instrument, candle, list.addObject().put("time", startMs)));
+        return out;
+    }
+
+    private JsonNode tickers(Fields fields) {
+        return fields.optional("symbol")
+                .map(symbol -> tickersOf(Stream.of(catalogue().instrument(symbol))))
+                .orElseGet(tickers::get);
+    }
+
+    private JsonNode allTickers() {
+        return tickersOf(catalogue().listings().values().stream().map(OmsReply.Listing::instrument));
+    }
+
+    /** The last 24 hours, from a whole minute. */
+    private JsonNode tickersOf(Stream<Instrument> instruments) {
+        long nowMs = System.currentTimeMillis();
+        long fromMs = nowMs - nowMs % MarketHistory.MINUTE_MS - MarketHistory.DAY_MS;
+        long hourMs = fromMs - fromMs % MarketHistory.HOUR_MS + MarketHistory.HOUR_MS;
+        MarketHistory known = current();
+        ObjectNode out = JsonNodeFactory.instance.objectNode().put("time", nowMs);
+        ArrayNode list = out.putArray("tickers");
+        instruments.forEach(instrument -> {
+            ObjectNode ticker = about(instrument).put("count", 0);
+            Stream.of(
+                            known.candles(instrument.id(), MarketHistory.MINUTE_MS, fromMs, hourMs),
+                            known.candles(instrument.id(), MarketHistory.HOUR_MS, hourMs, nowMs + 1))
+                    .flatMap(candles -> candles.values().stream())
+                    .reduce(Candle::and)
+                    .ifPresent(day -> put(instrument, day, ticker));
+            list.add(ticker);
+        });
+        return out;
+    }
+
+    private static void put(Instrument instrument, Candle candle, ObjectNode out) {
+        out.put("open", Catalogue.price(instrument, candle.open()))
+                .put("high", Catalogue.price(instrument, candle.high()))
+                .put("low", Catalogue.price(instrument, candle.low()))
+                .put("close", Catalogue.price(instrument, candle.close()))
+                .put("volume", Catalogue.quantity(instrument, candle.lots()))
+                .put("value", Catalogue.value(instrument, candle.value()))
+                .put("count", candle.count());
+    }
+
+    private static ObjectNode about(Instrument instrument) {
+        return JsonNodeFactory.instance.objectNode().put("symbol", instrument.symbol());
+    }
+
+    private Catalogue catalogue() {
+        return backend.get().catalogue.get();
+    }
+
+    private MarketHistory current() {
+        String trouble = follower.trouble();
+        if (!trouble.isEmpty()) {
+            throw new KestrelException(trouble);
+        }
+        return history;
+    }
+}

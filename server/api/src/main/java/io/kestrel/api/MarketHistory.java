@@ -1,0 +1,240 @@
+package io.kestrel.api;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.platform.real.PrivateFiles;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.Writer;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Each instrument's candles and latest trades, in a SQLite file that holds nothing but what the record does. For any thread. */
+final class MarketHistory implements AutoCloseable {
+    static final int MOST_TRADES = 200;
+    static final long MINUTE_MS = 60_000;
+    static final long HOUR_MS = 60 * MINUTE_MS;
+    static final long DAY_MS = 24 * HOUR_MS;
+
+    /** The lengths that are stored, longest first. Others are added up from these. */
+    private static final List<Long> STORED_MS = List.of(DAY_MS, HOUR_MS, MINUTE_MS);
+
+    private static final List<String> TABLES = List.of(
+            "cursors (oms_group INTEGER PRIMARY KEY, id, checksum)",
+            "latest (instrument INTEGER PRIMARY KEY, trades)",
+            "candles (instrument, length_ms, start_ms, first_id, open, high, low, last_id, close, lots, value, count,"
+                    + " PRIMARY KEY (instrument, length_ms, start_ms)) WITHOUT ROWID");
+
+    private final Connection connection;
+    private final Map<String, PreparedStatement> prepared = new HashMap<>();
+
+    private record Slot(int instrument, long lengthMs, long startMs) {
+        Slot within(long longerMs) {
+            return new Slot(instrument, longerMs, startMs - startMs % longerMs);
+        }
+    }
+
+    @FunctionalInterface
+    private interface Work<T> {
+        T run() throws SQLException;
+    }
+
+    MarketHistory(Path folder) throws IOException {
+        Path file = PrivateFiles.folder(folder).resolve("markets.db");
+        try {
+            connection = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("PRAGMA journal_mode = WAL");
+                statement.execute("PRAGMA synchronous = NORMAL");
+                for (String table : TABLES) {
+                    statement.execute("CREATE TABLE IF NOT EXISTS " + table);
+                }
+            }
+            connection.setAutoCommit(false);
+        } catch (SQLException e) {
+            throw new IOException(file + " cannot be opened (" + e.getMessage() + "); it may be deleted", e);
+        }
+    }
+
+    /** How far a group's trades have been added. */
+    Position cursor(int omsGroup) {
+        return inTransaction(() -> {
+            try (ResultSet row = bound("SELECT id, checksum FROM cursors WHERE oms_group = ?", omsGroup)
+                    .executeQuery()) {
+                return row.next() ? new Position(row.getLong(1), row.getInt(2)) : Position.START;
+            }
+        });
+    }
+
+    /** Adds trades and moves the cursor, both or neither. */
+    void add(int omsGroup, List<Trade> trades, Position last) {
+        Map<Slot, Candle> minutes = new HashMap<>();
+        Map<Integer, List<Trade>> byInstrument = new HashMap<>();
+        for (Trade trade : trades) {
+            minutes.merge(new Slot(trade.instrument, 1, trade.timeMs).within(MINUTE_MS), Candle.of(trade), Candle::and);
+            byInstrument
+                    .computeIfAbsent(trade.instrument, none -> new ArrayList<>())
+                    .add(trade);
+        }
+        Map<Slot, Candle> candles = new HashMap<>();
+        minutes.forEach((minute, candle) ->
+                STORED_MS.forEach(lengthMs -> candles.merge(minute.within(lengthMs), candle, Candle::and)));
+        inTransaction(() -> {
+            for (var candle : candles.entrySet()) {
+                store(candle.getKey(), candle.getValue());
+            }
+            for (var its : byInstrument.entrySet()) {
+                store(its.getKey(), its.getValue());
+            }
+            return bound("REPLACE INTO cursors VALUES (?, ?, ?)", omsGroup, last.id(), last.checksum())
+                    .executeUpdate();
+        });
+    }
+
+    void clear() {
+        inTransaction(() -> {
+            for (String table : TABLES) {
+                bound("DELETE FROM " + table.substring(0, table.indexOf(' '))).executeUpdate();
+            }
+            return true;
+        });
+    }
+
+    /** Oldest first. */
+    List<Trade> latest(int instrument) {
+        return inTransaction(() -> readLatest(instrument));
+    }
+
+    /** Those with trades, by their starts, which are from one time and before another. All three are multiples of a minute. */
+    NavigableMap<Long, Candle> candles(int instrument, long lengthMs, long fromMs, long beforeMs) {
+        long storedMs = STORED_MS.stream()
+                .filter(stored -> lengthMs % stored == 0)
+                .findFirst()
+                .orElseThrow();
+        var candles = new TreeMap<Long, Candle>();
+        inTransaction(() -> read(new Slot(instrument, storedMs, fromMs), beforeMs))
+                .forEach((startMs, part) -> candles.merge(startMs - startMs % lengthMs, part, Candle::and));
+        return candles;
+    }
+
+    @Override
+    public synchronized void close() throws SQLException {
+        connection.close();
+    }
+
+    private Map<Long, Candle> read(Slot from, long beforeMs) throws SQLException {
+        String query = "SELECT start_ms, first_id, open, high, low, last_id, close, lots, value, count FROM candles"
+                + " WHERE instrument = ? AND length_ms = ? AND start_ms >= ? AND start_ms < ?";
+        Map<Long, Candle> found = new HashMap<>();
+        try (ResultSet row = bound(query, from.instrument, from.lengthMs, from.startMs, beforeMs)
+                .executeQuery()) {
+            while (row.next()) {
+                found.put(
+                        row.getLong(1),
+                        new Candle(
+                                row.getLong(2),
+                                row.getLong(3),
+                                row.getLong(4),
+                                row.getLong(5),
+                                row.getLong(6),
+                                row.getLong(7),
+                                new BigInteger(row.getBytes(8)),
+                                new BigInteger(row.getBytes(9)),
+                                row.getLong(10)));
+            }
+        }
+        return found;
+    }
+
+    private void store(Slot slot, Candle more) throws SQLException {
+        Candle all = read(slot, slot.startMs + 1).values().stream().reduce(more, Candle::and);
+        bound(
+                        "REPLACE INTO candles VALUES (?" + ", ?".repeat(11) + ")",
+                        slot.instrument,
+                        slot.lengthMs,
+                        slot.startMs,
+                        all.firstId(),
+                        all.open(),
+                        all.high(),
+                        all.low(),
+                        all.lastId(),
+                        all.close(),
+                        all.lots().toByteArray(),
+                        all.value().toByteArray(),
+                        all.count())
+                .executeUpdate();
+    }
+
+    private List<Trade> readLatest(int instrument) throws SQLException {
+        List<Trade> trades = new ArrayList<>();
+        try (ResultSet row = bound("SELECT trades FROM latest WHERE instrument = ?", instrument)
+                .executeQuery()) {
+            var message = new Reader();
+            for (var all = new Reader().wrap(new UnsafeBuffer(row.next() ? row.getBytes(1) : new byte[0]));
+                    all.nextMessage(message); ) {
+                trades.add(new Trade().read(message));
+            }
+        }
+        return trades;
+    }
+
+    private void store(int instrument, List<Trade> more) throws SQLException {
+        List<Trade> all = readLatest(instrument);
+        all.addAll(more);
+        all.sort(Comparator.comparingLong(trade -> trade.resultId));
+        var out = new Writer();
+        for (Trade trade : all.subList(Math.max(0, all.size() - MOST_TRADES), all.size())) {
+            trade.write(out.beginMessage());
+            out.endMessage();
+        }
+        bound(
+                        "REPLACE INTO latest VALUES (?, ?)",
+                        instrument,
+                        Writer.copyOf(out.view()).byteArray())
+                .executeUpdate();
+    }
+
+    private PreparedStatement bound(String sql, Object... values) throws SQLException {
+        PreparedStatement statement = prepared.get(sql);
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            prepared.put(sql, statement);
+        }
+        for (int i = 0; i < values.length; i++) {
+            statement.setObject(i + 1, values[i]);
+        }
+        return statement;
+    }
+
+    private synchronized <T> T inTransaction(Work<T> work) {
+        try {
+            T result = work.run();
+            connection.commit();
+            return result;
+        } catch (SQLException e) {
+            // The driver closes a statement that has failed.
+            prepared.clear();
+            try {
+                connection.rollback();
+            } catch (SQLException alreadyOver) {
+                e.addSuppressed(alreadyOver);
+            }
+            throw new KestrelException("markets.db has failed (" + e.getMessage() + "); it may be deleted", e);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.kestrel.api;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An answer that callers share for a while, so that no number of them adds to the cluster's work. A failure is shared too. */
+final class Recent<T> {
+    private final long lifeNs;
+    private final Supplier<T> source;
+    private @Nullable Supplier<T> outcome;
+    private long fetchedNs;
+
+    Recent(Duration life, Supplier<T> source) {
+        lifeNs = life.toNanos();
+        this.source = source;
+    }
+
+    synchronized T get() {
+        return outcome == null || System.nanoTime() - fetchedNs > lifeNs ? fresh() : outcome.get();
+    }
+
+    synchronized T fresh() {
+        try {
+            T value = source.get();
+            outcome = () -> value;
+        } catch (RuntimeException e) {
+            outcome = () -> {
+                throw e;
+            };
+        }
+        fetchedNs = System.nanoTime();
+        return outcome.get();
+    }
+}

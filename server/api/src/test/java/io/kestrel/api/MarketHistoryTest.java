@@ -1,0 +1,135 @@
+package io.kestrel.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.ledger.Piece;
+import io.kestrel.ledger.RecordSource;
+import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Trade;
+import io.kestrel.protocol.Writer;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MarketHistoryTest {
+    private static final int TRADES = 3_000;
+
+    @TempDir
+    Path folder;
+
+    private final List<Trade> all = new ArrayList<>();
+    private final List<List<Block>> streams = List.of(new ArrayList<>(), new ArrayList<>());
+
+    @Test
+    void twoGroupsTradesGiveTheCandlesOfTheirResultsOrderAcrossRestarts() throws Exception {
+        trade(1);
+        for (int posted : new int[] {7, 7, 900, TRADES}) {
+            try (var history = new MarketHistory(folder)) {
+                new MarketFollower(history).step(() -> record(posted), 2);
+            }
+        }
+
+        try (var history = new MarketHistory(folder)) {
+            assertHasAll(history);
+        }
+    }
+
+    @Test
+    void aFileOfAnotherHistoryIsFilledAgain() throws Exception {
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+            assertThat(follower.trouble()).isNotEmpty();
+            trade(1);
+            follower.step(() -> record(100), 2);
+            trade(2);
+
+            assertThat(follower.step(() -> record(TRADES), 2)).isTrue();
+            assertThat(follower.step(() -> record(TRADES), 2)).isFalse();
+
+            assertThat(follower.trouble()).isEmpty();
+            assertHasAll(history);
+        }
+    }
+
+    private void assertHasAll(MarketHistory history) {
+        for (long minutes : new long[] {1, 15, 60, 240, 1_440}) {
+            long lengthMs = minutes * MarketHistory.MINUTE_MS;
+            Map<Long, Candle> expected = all.stream()
+                    .collect(Collectors.groupingBy(
+                            trade -> trade.timeMs / lengthMs * lengthMs,
+                            Collectors.collectingAndThen(Collectors.toList(), MarketHistoryTest::candleOf)));
+            assertThat(history.candles(5, lengthMs, 0, 10 * MarketHistory.DAY_MS))
+                    .isEqualTo(expected);
+        }
+        assertThat(history.latest(5).stream().map(Trade::id))
+                .isEqualTo(all.stream()
+                        .skip(TRADES - MarketHistory.MOST_TRADES)
+                        .map(Trade::id)
+                        .toList());
+        assertThat(history.latest(6)).isEmpty();
+    }
+
+    private static Candle candleOf(List<Trade> trades) {
+        Trade first = trades.get(0);
+        Trade last = trades.get(trades.size() - 1);
+        var prices = trades.stream().mapToLong(trade -> trade.price).summaryStatistics();
+        BigInteger lots = BigInteger.ZERO;
+        BigInteger value = BigInteger.ZERO;
+        for (Trade trade : trades) {
+            lots = lots.add(BigInteger.valueOf(trade.quantity));
+            value = value.add(BigInteger.valueOf(trade.quantity * trade.price));
+        }
+        return new Candle(
+                first.resultId,
+                first.price,
+                prices.getMax(),
+                prices.getMin(),
+                last.resultId,
+                last.price,
+                lots,
+                value,
+                trades.size());
+    }
+
+    /** Their sums pass 64 bits. */
+    private void trade(long seed) {
+        var random = new Random(seed);
+        all.clear();
+        streams.forEach(List::clear);
+        for (int i = 1; i <= TRADES; i++) {
+            var trade = new Trade();
+            trade.generation = 1;
+            trade.matchingGroup = 1;
+            trade.resultId = i;
+            trade.instrument = 5;
+            trade.timeMs = i * 50_000L;
+            trade.price = 1L + random.nextInt(50);
+            trade.quantity = random.nextLong(1, Long.MAX_VALUE / 50);
+            all.add(trade);
+            var out = new Writer();
+            trade.write(out.beginMessage());
+            out.endMessage();
+            List<Block> blocks = streams.get(random.nextInt(2));
+            Position after = blocks.isEmpty()
+                    ? Position.START
+                    : blocks.get(blocks.size() - 1).last();
+            blocks.add(Block.of(after, 1, out.view()));
+        }
+    }
+
+    private RecordSource record(int mostPosted) {
+        return (stream, afterId) -> {
+            List<Block> blocks = streams.get(Streams.source(stream) - 1);
+            int posted = Math.min(mostPosted, blocks.size());
+            return afterId < posted ? new Piece.Held(blocks.get((int) afterId)) : new Piece.End(posted, "");
+        };
+    }
+}

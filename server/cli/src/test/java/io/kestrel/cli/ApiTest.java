@@ -1,0 +1,182 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.client.Trader;
+import io.kestrel.monitoring.Https;
+import io.kestrel.operations.Layout;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.protocol.TimeInForce;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP API as a real process, over TLS. Every answer is checked against the members that its description has. */
+@Timeout(600)
+class ApiTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @TempDir
+    Path dir;
+
+    private HttpClient http = HttpClient.newHttpClient();
+    private String url = "";
+    private JsonNode description = JSON.createObjectNode();
+
+    @Test
+    void aBackOfficeOpensAnAccountWhichTradesAndReadsItsHistory() throws Exception {
+        try (AccessCluster venue = new AccessCluster(dir, new Layout().feeds(0).tlsOnLoopback(true));
+                Trader seller = venue.trader(1)) {
+            venue.processes.ok("add-asset --asset 200 --symbol EUR --decimals 2");
+            venue.processes.ok("add-asset --asset 201 --symbol ETH --decimals 4");
+            venue.processes.ok(
+                    "add-instrument --instrument 9 --symbol ETH/EUR --base 201 --quote 200 --tick 1 --lot 0.01");
+            venue.processes.ok("fees --maker-bps 0 --taker-bps 100");
+            String added = venue.processes
+                    .ok("add-api --port " + (venue.processes.port() + 70))
+                    .get(0);
+            url = added.substring(added.indexOf("https://"));
+            http = HttpClient.newBuilder()
+                    .sslContext(Https.trusting(venue.cluster.secrets().certificates()))
+                    .build();
+            description = JSON.readTree(send("openapi.json", "", "").body());
+            String admin = venue.processes.ok("key admin alice").get(0);
+
+            String key = openAccount(admin);
+            assertThat(venue.processes.ok("history")).anyMatch(line -> line.matches(".*alice.*wire-1.*"));
+            ok("transfers", admin, "{'id':'coins','account':1,'asset':'ETH','amount':'5'}");
+            seller.sell(9, 3_000, 100, TimeInForce.GTC).get();
+            try (Trader buyer = venue.trader(77)) {
+                assertThat(key).isEqualTo(Keys.format(venue.cluster.tradeKey(77)));
+                for (int lots = 1; lots <= 3; lots++) {
+                    buyer.buy(9, 3_000, lots, TimeInForce.IOC).get();
+                }
+                buyer.buy(9, 2_000, 10, TimeInForce.GTC).get();
+            }
+
+            readMarket();
+            readAccount(key, admin);
+
+            assertThat(ok("revocations", admin, "{'account':77,'scope':'trade','serial':1}"))
+                    .contains("'revoked':true");
+            assertThat(refusal("fills", key, "")).isEqualTo("401 the key is revoked");
+            assertThat(refusal("keys", admin, "{'account':77,'scope':'trade','serial':1}"))
+                    .startsWith("409");
+            venue.processes.ok("revoke admin alice --serial 1");
+            assertThat(refusal("keys", admin, "{'account':77,'scope':'trade','serial':2}"))
+                    .isEqualTo("401 the key is revoked");
+
+            venue.processes.ok("restart api-1");
+            assertThat(ok("tickers?symbol=ETH/EUR", "", "")).contains("'count':3");
+            assertThat(venue.processes.ok("verify")).noneMatch(line -> line.contains("not checked"));
+        }
+    }
+
+    private String openAccount(String admin) throws Exception {
+        String deposit = "{'id':'wire-1','account':77,'asset':'EUR','amount':'1000.50'}";
+        assertThat(refusal("transfers", admin, deposit)).isEqualTo("404 there is no account 77");
+        for (boolean repeated : List.of(false, true)) {
+            assertThat(ok("accounts", admin, "{'account':77}")).contains("'repeated':" + repeated);
+            assertThat(ok("transfers", admin, deposit)).contains("'repeated':" + repeated);
+        }
+        assertThat(refusal("transfers", admin, deposit.replace("1000.50", "7"))).startsWith("409");
+        assertThat(refusal("transfers", admin, "{'id':'wire-2','account':77,'asset':'EUR','amount':'-2000'}"))
+                .startsWith("409");
+        return parsed(ok("keys", admin, "{'account':77,'scope':'trade','serial':1}"))
+                .get("key")
+                .asText();
+    }
+
+    private void readMarket() throws Exception {
+        String day =
+                "'open':'3000','high':'3000','low':'3000','close':'3000','volume':'0.06','value':'180.00','count':3";
+        assertThat(ok("assets", "", "")).contains("{'id':200,'symbol':'EUR','unit':'0.01'}", "'symbol':'#0'");
+        assertThat(ok("instruments", "", "")).contains("'symbol':'ETH/EUR','base':'ETH','quote':'EUR','tick':'1'");
+        assertThat(ok("book?symbol=ETH/EUR", "", ""))
+                .contains("'bids':[{'price':'2000','quantity':'0.10'}],'asks':[{'price':'3000','quantity':'0.94'}]");
+        while (!ok("trades?symbol=ETH/EUR&limit=1", "", "").contains("'quantity':'0.03','taker_side':'buy'")) {
+            Thread.sleep(100);
+        }
+        assertThat(ok("tickers", "", "")).contains("{'symbol':'DEC/USD','count':0}", "'value':'180.00'");
+        assertThat(ok("candles?symbol=ETH/EUR&interval=1d", "", "")).contains(day);
+        assertThat(refusal("book?symbol=NONE", "", "")).isEqualTo("404 there is no instrument 'NONE'");
+    }
+
+    private void readAccount(String key, String admin) throws Exception {
+        assertThat(ok("balances", key, ""))
+                .contains(
+                        "{'asset':'EUR','available':'620.50','frozen':'200.00'}", "'asset':'ETH','available':'0.0594'");
+        assertThat(ok("orders", key, "")).contains("'order':'4','symbol':'ETH/EUR','side':'buy','price':'2000'");
+        assertThat(ok("transfers", key, "")).contains("'id':'wire-1'", "'asset':'EUR','amount':'1000.50'");
+        List<String> fills = new ArrayList<>();
+        JsonNode page = parsed(ok("fills?limit=2", key, ""));
+        assertThat(page.get("more").asBoolean()).isTrue();
+        while (!page.get("fills").isEmpty()) {
+            page.get("fills")
+                    .forEach(fill -> fills.add(
+                            fill.get("fee").asText() + fill.get("fee_asset").asText()));
+            page = parsed(ok("fills?after=" + page.get("next").asText(), key, ""));
+        }
+        assertThat(fills).containsExactly("0.0001ETH", "0.0002ETH", "0.0003ETH");
+        assertThat(ok("fills?account=1", admin, "")).contains("'side':'sell','maker':true");
+        assertThat(refusal("fills?account=1", key, "")).isEqualTo("403 this key is for account 77");
+    }
+
+    /** With single quotes. */
+    private String ok(String call, String key, String body) throws Exception {
+        HttpResponse<String> response = send(call, key, body);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        JsonNode path = description.get("paths").get("/v1/" + call.replaceFirst("\\?.*", ""));
+        assertDescribed(
+                JSON.readTree(response.body()),
+                path.at((body.isEmpty() ? "/get" : "/post") + "/responses/200/content/application~1json/schema"));
+        return response.body().replace('"', '\'');
+    }
+
+    private void assertDescribed(JsonNode value, JsonNode given) {
+        JsonNode schema =
+                given.has("$ref") ? description.at(given.get("$ref").asText().substring(1)) : given;
+        assertThat(value.isIntegralNumber() ? "integer" : value.getNodeType().name())
+                .as(value.toString())
+                .isEqualToIgnoringCase(schema.path("type").asText());
+        schema.path("required")
+                .forEach(name -> assertThat(value.has(name.asText())).isTrue());
+        value.properties()
+                .forEach(member -> assertDescribed(
+                        member.getValue(), schema.path("properties").path(member.getKey())));
+        if (value.isArray()) {
+            value.forEach(item -> assertDescribed(item, schema.get("items")));
+        }
+    }
+
+    private String refusal(String call, String key, String body) throws Exception {
+        HttpResponse<String> response = send(call, key, body);
+        return response.statusCode() + " "
+                + JSON.readTree(response.body()).path("error").asText();
+    }
+
+    private HttpResponse<String> send(String call, String key, String body) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call));
+        if (!key.isEmpty()) {
+            request.header("Authorization", "Bearer " + key);
+        }
+        if (!body.isEmpty()) {
+            request.POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        }
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static JsonNode parsed(String singleQuoted) throws IOException {
+        return JSON.readTree(singleQuoted.replace('\'', '"'));
+    }
+}
