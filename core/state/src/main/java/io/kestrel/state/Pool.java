@@ -20,9 +20,17 @@ public final class Pool extends Region {
         }
     }
 
+    /** For a {@link Fork}. */
+    Pool(Pool whole) {
+        recordWords = whole.recordWords;
+    }
+
     /** A record whose fields are all zero. */
     public int allocate() {
-        int record = allocateUncleared();
+        return clear(allocateUncleared());
+    }
+
+    int clear(int record) {
         long address = edit(record);
         for (int field = 0; field < recordWords; field++) {
             putLong(address, field, 0);
@@ -32,11 +40,12 @@ public final class Pool extends Region {
 
     /** For a caller that writes every field. */
     public int allocateUncleared() {
-        int record = (int) header;
-        if (Checks.ON) {
-            checks().onAllocated(record);
+        if (Checks.ON && whole != null) {
+            throw new IllegalStateException("a fork has run out of its own free records");
         }
-        header = (header & -ONE_RECORD) + ONE_RECORD + get(record, 0);
+        int record = (int) header;
+        long next = unlink(record);
+        header = (header & -ONE_RECORD) + next;
         if (record == NONE) {
             record = limit();
             growTo(words() + recordWords);
@@ -46,11 +55,31 @@ public final class Pool extends Region {
 
     /** Overwrites field 0 and leaves the others until the record is used again. */
     public void free(int record) {
-        set(record, 0, header & (ONE_RECORD - 1));
-        header = (header & -ONE_RECORD) - ONE_RECORD + record;
+        link(record, (int) header);
+        header = (header & -ONE_RECORD) + record;
+    }
+
+    /** Counts the first record of a free list as in use, and returns the next. */
+    long unlink(int record) {
+        if (Checks.ON) {
+            checks().onAllocated(record);
+        }
+        header += ONE_RECORD;
+        return get(record, 0);
+    }
+
+    /** Counts a record as free, and puts it before a free list's first. */
+    void link(int record, int first) {
+        set(record, 0, first);
+        header -= ONE_RECORD;
         if (Checks.ON) {
             checks().onFreed(record);
         }
+    }
+
+    /** Changes only {@link #size}, so that records which forks have made ahead of their turn can be left out for a while. */
+    public void addToSize(int records) {
+        header += records * ONE_RECORD;
     }
 
     public long get(int record, int field) {

@@ -45,9 +45,13 @@ public final class Host implements StateMachine {
     public Host(ComputeWorker worker, Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
         this.worker = worker;
         this.buffers = buffers;
-        this.factory = factory;
+        this.factory = outboxes -> {
+            Machine machine = factory.apply(outboxes);
+            machine.employ(worker.crew());
+            return machine;
+        };
         this.observer = observer;
-        this.state = new Interpreter(factory);
+        this.state = new Interpreter(this.factory);
         state.outputs.deliverTo(buffers);
     }
 

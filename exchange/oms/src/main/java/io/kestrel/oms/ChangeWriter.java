@@ -29,6 +29,9 @@ final class ChangeWriter {
      */
     private final LongArray unmarked;
 
+    /** Of the fill that is being applied. */
+    private boolean holdsTaker;
+
     ChangeWriter(OmsState state, Outbox changes, Outbox trades) {
         this.changes = changes;
         this.trades = trades;
@@ -62,10 +65,16 @@ final class ChangeWriter {
         write(timeMs, 0, new Change.Operated("oms", action), List.of(mark));
     }
 
-    /** The maker's side of a fill has been settled, and another group publishes the trade. Only under the third rules. */
+    void onTakerFill(boolean settledHere) {
+        holdsTaker = settledHere;
+    }
+
+    /** The maker's side of that fill has been settled. It needs a mark if another group publishes the trade. Only under the third rules. */
     void onMakerFill(int matchingGroup, long resultId) {
-        unmarked.set(MATCHING_GROUP, matchingGroup);
-        unmarked.set(RESULT_ID, resultId);
+        if (!holdsTaker) {
+            unmarked.set(MATCHING_GROUP, matchingGroup);
+            unmarked.set(RESULT_ID, resultId);
+        }
     }
 
     void beforeResults(int matchingGroup, long timeMs) {

@@ -1,6 +1,7 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Submission;
 import org.agrona.DirectBuffer;
@@ -9,6 +10,12 @@ import org.agrona.DirectBuffer;
 final class Intake {
     static final int SLICE_ORDERS = 5_000;
 
+    /** About, with its session and length. */
+    private static final int REQUEST_BYTES = 16;
+
+    private final OmsState state;
+    private final MatchingLink matching;
+    private final Partitions partitions;
     private final Venue venue;
     private final OpenOrders orders;
     private final Holdings holdings;
@@ -18,21 +25,28 @@ final class Intake {
     private final Submission submission = new Submission();
     private final RequestLookahead lookahead;
     private final Runs<RequestRun> runs;
+    private final RequestRun glance;
     private int position;
     private long batchTimeMs;
 
-    Intake(OmsState state, RequestDesk desk, Sessions sessions) {
+    Intake(OmsState state, MatchingLink matching, Sessions sessions, Partitions partitions) {
+        this.state = state;
+        this.matching = matching;
+        this.partitions = partitions;
         venue = state.venue;
         orders = state.orders;
         holdings = state.holdings;
-        this.desk = desk;
+        desk = partitions.clerk.requests().desk;
         this.sessions = sessions;
-        lookahead = new RequestLookahead(state);
+        lookahead = partitions.clerk.requests().lookahead;
+        glance = new RequestRun(venue);
         runs = new Runs<>(state, () -> new RequestRun(venue), lookahead::run);
     }
 
     void foresee(DirectBuffer items) {
-        runs.foresee(items);
+        if (!partitions.areWorthDealing(items.capacity() / REQUEST_BYTES)) {
+            runs.foresee(items);
+        }
     }
 
     void onBatch(DirectBuffer items, long timeMs) {
@@ -40,6 +54,7 @@ final class Intake {
         position = 0;
         batchTimeMs = timeMs;
         lookahead.recentTimeMs = timeMs;
+        state.levelFreeLists(batch.length());
         resume();
     }
 
@@ -52,18 +67,51 @@ final class Intake {
         long ordersBefore = orders.count();
         long workLimit = sessions.cancelWork() + SLICE_ORDERS;
         while (isPaused() && sessions.cancelWork() < workLimit) {
-            RequestRun run = runs.at(batch, position);
-            if (run.count > 0) {
-                desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
+            if (!dealOut()) {
+                applyRun();
             }
-            if (run.otherItem < run.end) {
-                onOtherItem(run.otherItem);
-            }
-            position = run.end;
         }
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
+    }
+
+    private void applyRun() {
+        RequestRun run = runs.at(batch, position);
+        if (run.count > 0) {
+            desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
+        }
+        if (run.otherItem < run.end) {
+            onOtherItem(run.otherItem);
+        }
+        position = run.end;
+    }
+
+    /** Has several threads apply the requests before the next barrier. Returns false, having done nothing, if one had better. */
+    private boolean dealOut() {
+        int bytes = batch.length() - position;
+        // A fork does not know how many wait for matching, so no limit on that may be near. Each request has a byte at
+        // least.
+        if (!partitions.begin(bytes / REQUEST_BYTES)
+                || matching.mostWaiting() + bytes >= state.capacities.of(Capacity.WAITING_REQUESTS)) {
+            return false;
+        }
+        int end = position;
+        for (; end < batch.length() && partitions.hasRoomFor(1); end = RequestRun.endOfItem(batch, end)) {
+            int account = glance.accountOf(batch, end);
+            if (account == RequestRun.BARRIER) {
+                break;
+            }
+            partitions.add(state.accounts.slot(account), end, 0, 0);
+        }
+        if (end == position || (end < batch.length() && !partitions.areWorthDealing(partitions.size()))) {
+            return false;
+        }
+        partitions.deal.entry.show(batch);
+        partitions.deal.timeMs = batchTimeMs;
+        partitions.apply(Clerk::requests);
+        position = end;
+        return true;
     }
 
     private void onOtherItem(int at) {
