@@ -13,12 +13,4 @@ public interface ComputeWorker extends Worker {
 
     /** A backlog that takes less than this is better worked off by the loop than handed over. */
     long handOffNs();
-
-    /** Those who help with a job, whether the worker or the loop runs it. */
-    default Crew crew() {
-        return Crew.NONE;
-    }
-
-    /** From whichever of the two has run a job: how long that took. */
-    default void onSpent(long ns) {}
 }

@@ -38,7 +38,7 @@ public final class Addressees {
         return (head & NAMED) != 0;
     }
 
-    public static boolean isIndirect(int head) {
+    static boolean isIndirect(int head) {
         return (head & INDIRECT) != 0;
     }
 

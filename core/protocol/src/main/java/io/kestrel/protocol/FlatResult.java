@@ -5,7 +5,6 @@ package io.kestrel.protocol;
 public final class FlatResult {
     public static final int FILL = Result.Kind.FILL.ordinal();
     public static final int CANCELLED = Result.Kind.CANCELLED.ordinal();
-    public static final int REDUCED = Result.Kind.REDUCED.ordinal();
     public static final int MISSED = Result.Kind.MISSED.ordinal();
     public static final int AMENDED = Result.Kind.AMENDED.ordinal();
 

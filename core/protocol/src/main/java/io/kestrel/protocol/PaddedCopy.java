@@ -22,18 +22,6 @@ public final class PaddedCopy {
         messages.getBytes(0, bytes, 0, length);
     }
 
-    /** Shows another's messages until that one next copies, without copying them. Each has its own reader, so each may serve a thread. */
-    public void show(PaddedCopy other) {
-        bytes = other.bytes;
-        view = other.view;
-        length = other.length;
-    }
-
-    /** See {@link Writer#fetch}. */
-    public int fetch() {
-        return Writer.fetch(bytes, length);
-    }
-
     /** What follows the messages is left from earlier ones, and must not change any outcome. */
     public byte[] bytes() {
         return bytes;

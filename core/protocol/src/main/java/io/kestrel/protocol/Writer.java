@@ -4,9 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
-import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes what {@link Reader} reads, into an array that grows as needed. */
@@ -14,8 +12,6 @@ public final class Writer {
     /** The longest message between {@link #beginMessage} and {@link #endMessage}. */
     public static final int MAX_MESSAGE_BYTES = 255;
 
-    private static final int SHORT_BYTES = 32;
-    private static final int LINE_BYTES = 64;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -44,19 +40,6 @@ public final class Writer {
     public DirectBuffer view() {
         view.wrap(bytes, 0, length);
         return view;
-    }
-
-    /** Reads a byte of each cache line, so that they come from another core together. Keep the result, or the compiler drops the reads. */
-    public int fetch() {
-        return fetch(bytes, length);
-    }
-
-    static int fetch(byte[] bytes, int length) {
-        int sum = 0;
-        for (int at = 0; at < length; at += LINE_BYTES) {
-            sum += bytes[at];
-        }
-        return sum;
     }
 
     public Writer u8(int value) {
@@ -88,24 +71,6 @@ public final class Writer {
         } else {
             WORDS.set(to, length, (long) WORDS.get(padded, offset));
             WORDS.set(to, length + Long.BYTES, (long) WORDS.get(padded, offset + Long.BYTES));
-        }
-        length += count;
-        return this;
-    }
-
-    /** For a short message of another writer's. It copies whole words, with no jump on the length. */
-    public Writer bytes(Writer other, int offset, int count) {
-        byte[] from = other.bytes;
-        byte[] to = room(count + SHORT_BYTES);
-        if (count > SHORT_BYTES || (count | offset | (from.length - SHORT_BYTES - offset)) < 0) {
-            System.arraycopy(from, offset, to, length, count);
-        } else {
-            // Both ranges have just been checked.
-            long source = BufferUtil.ARRAY_BASE_OFFSET + offset;
-            long target = BufferUtil.ARRAY_BASE_OFFSET + length;
-            for (int at = 0; at < SHORT_BYTES; at += Long.BYTES) {
-                UnsafeApi.putLong(to, target + at, UnsafeApi.getLong(from, source + at));
-            }
         }
         length += count;
         return this;

@@ -61,6 +61,5 @@ final class Stretch implements Worker.Job {
                 && spentNs < MOST_NS
                 && bytes < entries.capacity()
                 && entry.wrap(entries, bytes).type() == Entry.COMMAND);
-        machine.worker().onSpent(spentNs);
     }
 }

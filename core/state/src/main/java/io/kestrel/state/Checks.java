@@ -1,6 +1,6 @@
 package io.kestrel.state;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -37,13 +37,7 @@ final class Checks implements Runnable {
 
     private final String name;
     private final int number;
-
-    /** By record. Forks share it, and would lose each other's writes to single bits. */
-    private boolean[] freed = new boolean[0];
-
-    /** Whether other threads may be reading the array, and writing through their views of it. */
-    boolean forked;
-
+    private final BitSet freed = new BitSet();
     private long address;
     private long lengthBytes;
     private int epoch;
@@ -84,16 +78,6 @@ final class Checks implements Runnable {
     void holdRecords(int bytes, boolean noneReadsAsZero) {
         recordBytes = bytes;
         keepsNoneZero = noneReadsAsZero;
-        onResized(address, lengthBytes);
-    }
-
-    /** For a fork's view. */
-    void follow(Checks whole) {
-        recordBytes = whole.recordBytes;
-        keepsNoneZero = whole.keepsNoneZero;
-        freed = whole.freed;
-        onResized(whole.address, whole.lengthBytes);
-        endEpoch();
     }
 
     /** Any growth could have moved the array, so it ends the epoch whether or not this one did. */
@@ -106,9 +90,6 @@ final class Checks implements Runnable {
         }
         address = newAddress;
         lengthBytes = newLengthBytes;
-        if (recordBytes != 0 && freed.length < lengthBytes / recordBytes) {
-            freed = Arrays.copyOf(freed, (int) (2 * lengthBytes / recordBytes));
-        }
     }
 
     /** Makes every address that is out stale. */
@@ -117,7 +98,7 @@ final class Checks implements Runnable {
     }
 
     void onAllocated(int record) {
-        freed[record] = false;
+        freed.clear(record);
         endEpoch();
     }
 
@@ -125,17 +106,18 @@ final class Checks implements Runnable {
         if (record == Pool.NONE) {
             throw misuse("freeing no record", 0);
         }
-        freed[record] = true;
+        freed.set(record);
     }
 
-    /** For a list that has just been restored. Each free record starts with the next one's reference. */
-    void markFree(int firstFree) {
+    /** Each free record starts with the next one's reference. */
+    void onRestored(int firstFree) {
+        freed.clear();
         for (int record = firstFree; record != Pool.NONE; ) {
             long offset = (long) record * recordBytes;
-            if (record < 0 || offset >= lengthBytes || freed[record]) {
+            if (record < 0 || offset >= lengthBytes || freed.get(record)) {
                 throw misuse("a broken list of free records", offset);
             }
-            freed[record] = true;
+            freed.set(record);
             record = UnsafeApi.getInt(address + offset);
         }
     }
@@ -179,9 +161,6 @@ final class Checks implements Runnable {
         if (issuerOf(ticket) != this) {
             throw misuse("a write through an address from " + issuerOf(ticket).name, offset);
         }
-        if (forked) {
-            throw misuse("a write that goes round a fork", offset);
-        }
         if (rights == VIEW || rights == PEEK) {
             throw misuse("a write through an address that is not from edit", offset);
         }
@@ -215,7 +194,7 @@ final class Checks implements Runnable {
             if (offset + field + size > (record + 1) * recordBytes) {
                 throw misuse("an access beyond the end of record " + record, offset + field);
             }
-            if (freed[(int) record] && ticket >>> RIGHTS_SHIFT != PEEK) {
+            if (freed.get((int) record) && ticket >>> RIGHTS_SHIFT != PEEK) {
                 throw misuse("a use of record " + record + ", which is free", offset + field);
             }
         }

@@ -74,22 +74,6 @@ public final class Memory {
         return cache;
     }
 
-    /** A new way in for another thread. Only from {@link #FULL_DIGEST_LAYOUT} on, since the older digest depends on the order of writes. */
-    public Fork fork() {
-        return new Fork(layouts);
-    }
-
-    /** While it is forked, only forks may write. The checked mode enforces that. */
-    public void setForked(boolean forked) {
-        if (Checks.ON) {
-            layouts.arrays().forEach(array -> array.checks().forked = forked);
-        }
-    }
-
-    void afterRestore(Runnable step) {
-        layouts.afterRestore.add(step);
-    }
-
     /** Gives back every array's memory at once. None may be used afterwards. */
     public void free() {
         layouts.free();
@@ -108,7 +92,7 @@ public final class Memory {
     }
 
     void add(Region array, int words) {
-        array.shadow = new Shadow(array, layouts.backlog, null);
+        array.shadow = new Shadow(array, layouts.backlog);
         array.onMove = () -> layouts.moves++;
         array.growTo(words);
         layouts.add(array, since);

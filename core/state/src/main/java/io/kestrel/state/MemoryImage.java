@@ -110,8 +110,7 @@ final class MemoryImage implements Image {
             missingWords -= count;
         }
         if (Checks.ON) {
-            arrays.forEach(array -> array.checks().markFree((int) array.header));
-            layouts.afterRestore.forEach(Runnable::run);
+            arrays.forEach(array -> array.checks().onRestored((int) array.header));
         }
     }
 

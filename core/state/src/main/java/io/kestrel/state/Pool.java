@@ -20,17 +20,9 @@ public final class Pool extends Region {
         }
     }
 
-    /** For a {@link Fork}. */
-    Pool(Pool whole) {
-        recordWords = whole.recordWords;
-    }
-
     /** A record whose fields are all zero. */
     public int allocate() {
-        return clear(allocateUncleared());
-    }
-
-    int clear(int record) {
+        int record = allocateUncleared();
         long address = edit(record);
         for (int field = 0; field < recordWords; field++) {
             putLong(address, field, 0);
@@ -40,12 +32,11 @@ public final class Pool extends Region {
 
     /** For a caller that writes every field. */
     public int allocateUncleared() {
-        if (Checks.ON && whole != null) {
-            throw new IllegalStateException("a fork has run out of its own free records");
-        }
         int record = (int) header;
-        long next = unlink(record);
-        header = (header & -ONE_RECORD) + next;
+        if (Checks.ON) {
+            checks().onAllocated(record);
+        }
+        header = (header & -ONE_RECORD) + ONE_RECORD + get(record, 0);
         if (record == NONE) {
             record = limit();
             growTo(words() + recordWords);
@@ -55,31 +46,11 @@ public final class Pool extends Region {
 
     /** Overwrites field 0 and leaves the others until the record is used again. */
     public void free(int record) {
-        link(record, (int) header);
-        header = (header & -ONE_RECORD) + record;
-    }
-
-    /** Counts the first record of a free list as in use, and returns the next. */
-    long unlink(int record) {
-        if (Checks.ON) {
-            checks().onAllocated(record);
-        }
-        header += ONE_RECORD;
-        return get(record, 0);
-    }
-
-    /** Counts a record as free, and puts it before a free list's first. */
-    void link(int record, int first) {
-        set(record, 0, first);
-        header -= ONE_RECORD;
+        set(record, 0, header & (ONE_RECORD - 1));
+        header = (header & -ONE_RECORD) - ONE_RECORD + record;
         if (Checks.ON) {
             checks().onFreed(record);
         }
-    }
-
-    /** Changes only {@link #size}, so that records which forks have made ahead of their turn can be left out for a while. */
-    public void addToSize(int records) {
-        header += records * ONE_RECORD;
     }
 
     public long get(int record, int field) {

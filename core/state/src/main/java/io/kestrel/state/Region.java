@@ -56,12 +56,6 @@ abstract class Region {
 
     Runnable onMove = () -> {};
 
-    /** Only in a {@link Fork}'s view: the array whose memory it shares, and that one's header when the fork was opened. */
-    @Nullable
-    Region whole;
-
-    private long wholesHeader;
-
     /** Null unless the checked mode is on. */
     private final @Nullable Checks checks = Checks.ON ? new Checks(getClass().getSimpleName()) : null;
 
@@ -135,33 +129,8 @@ abstract class Region {
         chosenDigest = Long.rotateLeft(chosenDigest, 7) + value * 0x9E3779B97F4A7C15L;
     }
 
-    /** Makes a view show its array as it is now. */
-    final void follow() {
-        Region array = requireNonNull(whole);
-        address = array.address;
-        words = zeroedWords = array.words;
-        header = wholesHeader = array.header;
-        uncopiedWords = array.uncopiedWords;
-        fullDigest = 0;
-        if (uncopiedWords != 0) {
-            requireNonNull(shadow).follow(requireNonNull(array.shadow));
-        }
-        if (Checks.ON) {
-            checks().follow(array.checks());
-        }
-    }
-
-    final void addToWhole() {
-        Region array = requireNonNull(whole);
-        array.fullDigest += fullDigest;
-        array.header += header - wholesHeader;
-    }
-
     final void growTo(int minWords) {
         if (minWords > zeroedWords) {
-            if (whole != null) {
-                throw new IllegalStateException("a fork's view of " + words + " words cannot grow");
-            }
             // A large array grows early, so that there is always room to touch ahead.
             boolean early = minWords > AHEAD_WORDS && minWords < MAX_WORDS - AHEAD_WORDS && !sparing;
             reserve(early ? minWords + AHEAD_WORDS : minWords);

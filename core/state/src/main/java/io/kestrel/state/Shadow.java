@@ -1,11 +1,8 @@
 package io.kestrel.state;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One array's share of a {@link MemoryImage}. It exists from the start: code that was compiled before this class was
@@ -19,8 +16,6 @@ final class Shadow {
     /** Room for a run of one line. */
     static final int LEAST_ROOM_BYTES = Long.BYTES + LINE_BYTES;
 
-    private static final VarHandle BITS = MethodHandles.arrayElementVarHandle(long[].class);
-
     private final Region array;
     private final Backlog backlog;
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -31,18 +26,9 @@ final class Shadow {
     /** The array's place in the image. */
     private int number;
 
-    /** Only a view has one. */
-    private final @Nullable Fork fork;
-
-    Shadow(Region array, Backlog backlog, @Nullable Fork fork) {
+    Shadow(Region array, Backlog backlog) {
         this.array = array;
         this.backlog = backlog;
-        this.fork = fork;
-    }
-
-    void follow(Shadow whole) {
-        saved = whole.saved;
-        number = whole.number;
     }
 
     void start(int place) {
@@ -68,23 +54,14 @@ final class Shadow {
     }
 
     private boolean isSaved(int line) {
-        return ((long) BITS.getAcquire(saved, line / Long.SIZE) & (1L << line)) != 0;
+        return (saved[line / Long.SIZE] & (1L << line)) != 0;
     }
 
     private void save(int line) {
+        saved[line / Long.SIZE] |= 1L << line;
         int first = line * LINE_WORDS;
         int count = Math.min(LINE_WORDS, array.uncopiedWords - first);
         long from = array.address + (long) first * Long.BYTES;
-        if (fork != null) {
-            // Another fork may own the line's other half. None writes before the bit is set, so whoever sets it has a
-            // true copy.
-            fork.copyRun(runHead(first, count), from);
-            if (((long) BITS.getAndBitwiseOr(saved, line / Long.SIZE, 1L << line) & (1L << line)) == 0) {
-                fork.keepRun();
-            }
-            return;
-        }
-        saved[line / Long.SIZE] |= 1L << line;
         long to = backlog.append(1 + count);
         UnsafeApi.putLong(to, runHead(first, count));
         for (long at = 0; at < (long) count * Long.BYTES; at += Long.BYTES) {
@@ -116,10 +93,6 @@ final class Shadow {
         array.copyTo(first, end - first, view, out.position());
         out.position(out.position() + (end - first) * Long.BYTES);
         return true;
-    }
-
-    static int wordsOf(long runHead) {
-        return (char) (runHead >>> Short.SIZE);
     }
 
     private long runHead(int first, int count) {

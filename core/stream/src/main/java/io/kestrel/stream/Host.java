@@ -45,13 +45,9 @@ public final class Host implements StateMachine {
     public Host(ComputeWorker worker, Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
         this.worker = worker;
         this.buffers = buffers;
-        this.factory = outboxes -> {
-            Machine machine = factory.apply(outboxes);
-            machine.employ(worker.crew());
-            return machine;
-        };
+        this.factory = factory;
         this.observer = observer;
-        this.state = new Interpreter(this.factory);
+        this.state = new Interpreter(factory);
         state.outputs.deliverTo(buffers);
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.stream;
 
-import io.kestrel.platform.Crew;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
@@ -123,9 +122,6 @@ public interface Machine {
      * restore. That is replicated state.
      */
     default void attach(ToLongFunction<String> receivedIds) {}
-
-    /** Gives a new machine threads that it may share its work with. */
-    default void employ(Crew crew) {}
 
     /** If the era is new, entries before this one may have been lost to a forced admission. */
     default void startEra(long era, long timeMs) {}

@@ -30,12 +30,6 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
     }
 
     @Override
-    public void add(Writer from, int offset, int count) {
-        messages.bytes(from, offset, count);
-        lastId++;
-    }
-
-    @Override
     public void append(Block block) {
         if (!block.after().equals(last())) {
             throw new IllegalStateException(this + " ends at " + last() + ", not " + block.after());

@@ -11,12 +11,6 @@ public interface Outbox {
 
     void end();
 
-    /** Appends a message that has been written elsewhere. The bytes start with its length. */
-    default void add(Writer from, int offset, int count) {
-        begin().bytes(from, offset + 1, count - 1);
-        end();
-    }
-
     /** Appends a copy of another stream's messages, which must start at {@link #last}. */
     void append(Block block);
 

@@ -2,7 +2,6 @@ package io.kestrel.stream;
 
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,12 +31,6 @@ final class PendingOutput extends MemoryOutbox {
     @Override
     public void end() {
         super.end();
-        list();
-    }
-
-    @Override
-    public void add(Writer from, int offset, int count) {
-        super.add(from, offset, count);
         list();
     }
 

@@ -4,7 +4,6 @@ import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Generations;
 import io.kestrel.state.Fields;
-import io.kestrel.state.Fork;
 import io.kestrel.state.IntArray;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -108,16 +107,6 @@ final class Accounts {
         ranges = memory.array(0);
         reportsStart = memory.array(1);
         extras = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
-    }
-
-    /** In a fork, which opens no account. */
-    Accounts(Accounts whole, Fork fork) {
-        slots = whole.slots;
-        hot = fork.of(whole.hot);
-        details = fork.of(whole.details);
-        ranges = whole.ranges;
-        reportsStart = whole.reportsStart;
-        extras = fork.of(whole.extras);
     }
 
     /** No report number is given out twice, so a trader who resumes from before a restore is told of the gap. */
@@ -325,11 +314,6 @@ final class Accounts {
         if (at < extras.length()) {
             lines.add(extras.lineOf(at));
         }
-    }
-
-    /** Whether {@link #setExtra} would find room. */
-    boolean hasExtras(int slot) {
-        return slot * EXTRA_FIELDS < extras.length();
     }
 
     void setExtra(int slot, int field, long value) {

@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.state.Fork;
-import io.kestrel.state.FreeLists;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -30,8 +28,6 @@ final class Amends {
     private static final int REQUEST = 3;
     private static final int WORDS = 4;
 
-    final FreeLists free;
-
     private final Accounts accounts;
     private final OpenOrders orders;
     private final LongArray changes;
@@ -42,27 +38,6 @@ final class Amends {
         this.orders = orders;
         changes = memory.array(0);
         pool = new Pool(memory, WORDS);
-        free = new FreeLists(memory.since(OmsState.LAYOUT_OF_RULES_5), pool);
-    }
-
-    /** In a fork, whose {@link #count} lacks the other forks' changes. */
-    Amends(Amends whole, Fork fork, Accounts accounts, OpenOrders orders) {
-        this.accounts = accounts;
-        this.orders = orders;
-        changes = fork.of(whole.changes);
-        pool = fork.of(whole.pool);
-        free = new FreeLists(whole.free, fork, pool);
-    }
-
-    /** Call it after the orders' own. */
-    void level(int wanted) {
-        free.level(wanted);
-        changes.grow(orders.totalsLimit() * CHANGE_WORDS);
-    }
-
-    /** Whether every row of totals has its row of changes. */
-    boolean coversAllTotals() {
-        return changes.length() >= orders.totalsLimit() * CHANGE_WORDS;
     }
 
     /** The total that an order, if it stays open, will have once matching has taken all that has been sent for it. */
@@ -106,7 +81,7 @@ final class Amends {
         for (; price(cheaper) > request.price; cheaper = cheaper(cheaper)) {
             dearer = cheaper;
         }
-        int amend = free.allocateUncleared(request.slot);
+        int amend = pool.allocateUncleared();
         pool.set(amend, CHEAPER, cheaper);
         pool.set(amend, PRICE, request.price);
         pool.set(amend, TOTAL, request.quantity);
@@ -122,7 +97,7 @@ final class Amends {
             dearer = at;
         }
         link(orderAddress, dearer, cheaper(amend));
-        free.free(slot, amend);
+        pool.free(amend);
         accounts.addExtra(slot, Accounts.PENDING_AMENDS, -1);
     }
 
@@ -210,11 +185,6 @@ final class Amends {
 
     int count() {
         return pool.size();
-    }
-
-    /** See {@link Pool#addToSize}. */
-    void addToCount(int amends) {
-        pool.addToSize(amends);
     }
 
     private static int indexOf(long orderAddress) {

@@ -29,9 +29,6 @@ final class ChangeWriter {
      */
     private final LongArray unmarked;
 
-    /** Of the fill that is being applied. */
-    private boolean holdsTaker;
-
     ChangeWriter(OmsState state, Outbox changes, Outbox trades) {
         this.changes = changes;
         this.trades = trades;
@@ -65,16 +62,10 @@ final class ChangeWriter {
         write(timeMs, 0, new Change.Operated("oms", action), List.of(mark));
     }
 
-    void onTakerFill(boolean settledHere) {
-        holdsTaker = settledHere;
-    }
-
-    /** The maker's side of that fill has been settled. It needs a mark if another group publishes the trade. Only under the third rules. */
+    /** The maker's side of a fill has been settled, and another group publishes the trade. Only under the third rules. */
     void onMakerFill(int matchingGroup, long resultId) {
-        if (!holdsTaker) {
-            unmarked.set(MATCHING_GROUP, matchingGroup);
-            unmarked.set(RESULT_ID, resultId);
-        }
+        unmarked.set(MATCHING_GROUP, matchingGroup);
+        unmarked.set(RESULT_ID, resultId);
     }
 
     void beforeResults(int matchingGroup, long timeMs) {

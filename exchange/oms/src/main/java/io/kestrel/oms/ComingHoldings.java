@@ -16,22 +16,10 @@ final class ComingHoldings {
     private final Table coming;
 
     private final LongArray countsBySlot;
-    private final Effect addOrder;
-    private final Effect removeOrder;
 
     ComingHoldings(Memory memory) {
         coming = new Table(memory, 1);
         countsBySlot = memory.array(0);
-        addOrder = (slot, asset, unused) -> addNow(slot, asset);
-        removeOrder = (slot, asset, unused) -> removeNow(slot, asset);
-    }
-
-    /** In a fork. What it reads lacks the changes since the deal. */
-    ComingHoldings(ComingHoldings whole, Postponed postponed) {
-        coming = whole.coming;
-        countsBySlot = whole.countsBySlot;
-        addOrder = postponed.standInFor(whole.addOrder);
-        removeOrder = postponed.standInFor(whole.removeOrder);
     }
 
     boolean has(int slot, int asset) {
@@ -47,10 +35,6 @@ final class ComingHoldings {
     }
 
     void addOrder(int slot, int asset) {
-        addOrder.apply(slot, asset, 0);
-    }
-
-    private void addNow(int slot, int asset) {
         if (coming.add(coming.findOrInsert(slot, asset), ORDERS, 1) == 1) {
             countsBySlot.grow(slot + 1);
             countsBySlot.add(slot, 1);
@@ -59,10 +43,6 @@ final class ComingHoldings {
 
     /** Does nothing once the holding has been made. */
     void removeOrder(int slot, int asset) {
-        removeOrder.apply(slot, asset, 0);
-    }
-
-    private void removeNow(int slot, int asset) {
         int row = coming.find(slot, asset);
         if (row != Pool.NONE && coming.add(row, ORDERS, -1) == 0) {
             remove(slot, row);

@@ -2,7 +2,6 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getLong;
 
-import io.kestrel.state.Fork;
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -32,7 +31,6 @@ final class Holdings {
     private final HashIndex index;
 
     private final LongArray version;
-    private final Effect raiseVersion;
 
     /** Its one word says whether each account's holdings are counted, which they are from the second rules on. */
     private final LongArray isCounted;
@@ -50,24 +48,6 @@ final class Holdings {
         isCounted = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
         coming = new ComingHoldings(memory.since(OmsState.LAYOUT_OF_RULES_4));
         overflows = new Overflows(memory, venue);
-        raiseVersion = (unused, none, zero) -> version.add(0, 1);
-    }
-
-    /** In a fork, which makes no holding, and changes none that has overflowed. */
-    Holdings(Holdings whole, Fork fork, Accounts accounts, Postponed postponed) {
-        this.accounts = accounts;
-        pool = fork.of(whole.pool);
-        index = whole.index;
-        version = whole.version;
-        isCounted = whole.isCounted;
-        coming = new ComingHoldings(whole.coming, postponed);
-        overflows = whole.overflows;
-        raiseVersion = postponed.standInFor(whole.raiseVersion);
-    }
-
-    void join(Holdings fork) {
-        overflowed += fork.overflowed;
-        fork.overflowed = 0;
     }
 
     void startRules2() {
@@ -231,11 +211,6 @@ final class Holdings {
         return usable(word(holding));
     }
 
-    /** Whether it could overflow by having all that is frozen given back. */
-    boolean isNearOverflow(int holding) {
-        return word(holding) + frozen(holding) < 0;
-    }
-
     boolean hasOverflowed(int holding) {
         return word(holding) < 0;
     }
@@ -297,7 +272,7 @@ final class Holdings {
 
     /** Called once for each entry of the log that moves funds. */
     void raiseVersion() {
-        raiseVersion.apply(0, 0, 0);
+        version.add(0, 1);
     }
 
     long version() {

@@ -1,7 +1,6 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.MalformedException;
-import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Submission;
 import org.agrona.DirectBuffer;
@@ -10,12 +9,6 @@ import org.agrona.DirectBuffer;
 final class Intake {
     static final int SLICE_ORDERS = 5_000;
 
-    /** About, with its session and length. */
-    private static final int REQUEST_BYTES = 16;
-
-    private final OmsState state;
-    private final MatchingLink matching;
-    private final Partitions partitions;
     private final Venue venue;
     private final OpenOrders orders;
     private final Holdings holdings;
@@ -25,28 +18,21 @@ final class Intake {
     private final Submission submission = new Submission();
     private final RequestLookahead lookahead;
     private final Runs<RequestRun> runs;
-    private final RequestRun glance;
     private int position;
     private long batchTimeMs;
 
-    Intake(OmsState state, MatchingLink matching, Sessions sessions, Partitions partitions) {
-        this.state = state;
-        this.matching = matching;
-        this.partitions = partitions;
+    Intake(OmsState state, RequestDesk desk, Sessions sessions) {
         venue = state.venue;
         orders = state.orders;
         holdings = state.holdings;
-        desk = partitions.clerk.requests().desk;
+        this.desk = desk;
         this.sessions = sessions;
-        lookahead = partitions.clerk.requests().lookahead;
-        glance = new RequestRun(venue);
+        lookahead = new RequestLookahead(state);
         runs = new Runs<>(state, () -> new RequestRun(venue), lookahead::run);
     }
 
     void foresee(DirectBuffer items) {
-        if (!partitions.areWorthDealing(items.capacity() / REQUEST_BYTES)) {
-            runs.foresee(items);
-        }
+        runs.foresee(items);
     }
 
     void onBatch(DirectBuffer items, long timeMs) {
@@ -54,7 +40,6 @@ final class Intake {
         position = 0;
         batchTimeMs = timeMs;
         lookahead.recentTimeMs = timeMs;
-        state.levelFreeLists(batch.length());
         resume();
     }
 
@@ -67,51 +52,18 @@ final class Intake {
         long ordersBefore = orders.count();
         long workLimit = sessions.cancelWork() + SLICE_ORDERS;
         while (isPaused() && sessions.cancelWork() < workLimit) {
-            if (!dealOut()) {
-                applyRun();
+            RequestRun run = runs.at(batch, position);
+            if (run.count > 0) {
+                desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
             }
+            if (run.otherItem < run.end) {
+                onOtherItem(run.otherItem);
+            }
+            position = run.end;
         }
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
-    }
-
-    private void applyRun() {
-        RequestRun run = runs.at(batch, position);
-        if (run.count > 0) {
-            desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
-        }
-        if (run.otherItem < run.end) {
-            onOtherItem(run.otherItem);
-        }
-        position = run.end;
-    }
-
-    /** Has several threads apply the requests before the next barrier. Returns false, having done nothing, if one had better. */
-    private boolean dealOut() {
-        int bytes = batch.length() - position;
-        // A fork does not know how many wait for matching, so no limit on that may be near. Each request has a byte at
-        // least.
-        if (!partitions.begin(bytes / REQUEST_BYTES)
-                || matching.mostWaiting() + bytes >= state.capacities.of(Capacity.WAITING_REQUESTS)) {
-            return false;
-        }
-        int end = position;
-        for (; end < batch.length() && partitions.hasRoomFor(1); end = RequestRun.endOfItem(batch, end)) {
-            int account = glance.accountOf(batch, end);
-            if (account == RequestRun.BARRIER) {
-                break;
-            }
-            partitions.add(state.accounts.slot(account), end, 0, 0);
-        }
-        if (end == position || (end < batch.length() && !partitions.areWorthDealing(partitions.size()))) {
-            return false;
-        }
-        partitions.deal.entry.show(batch);
-        partitions.deal.timeMs = batchTimeMs;
-        partitions.apply(Clerk::requests);
-        position = end;
-        return true;
     }
 
     private void onOtherItem(int at) {

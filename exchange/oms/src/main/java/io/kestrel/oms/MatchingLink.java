@@ -6,9 +6,12 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Directive;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.Writer;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
@@ -37,7 +40,8 @@ final class MatchingLink {
     private final Outboxes outboxes;
 
     private final @Nullable Outbox[] orders = new Outbox[Instrument.MAX_MATCHING_GROUP + 1];
-    private int highestGroup;
+    private final Request amend = new Request();
+    private final Writer rewritten = new Writer();
     private final Request cancel = new Request();
     /** How often that cancel has been sent. */
     private int parts;
@@ -138,26 +142,53 @@ final class MatchingLink {
         for (int group : state.venue.matchingGroups()) {
             orders[group] = outboxes.named(Streams.orders(omsGroup, group));
             state.sent.open(group);
-            highestGroup = Math.max(highestGroup, group);
         }
     }
 
-    Outbox outbox(int group) {
-        return requireNonNull(orders[group]);
-    }
-
-    /** What a request that could expire carries to a group in place of its deadline. */
-    long deadlineFor(int group, long deadlineMs) {
-        return hasRules5(group) ? clocks.translate(group, deadlineMs) : 0;
-    }
-
-    /** The most requests that wait for any one group. */
-    long mostWaiting() {
-        long most = 0;
-        for (int group = 1; group <= highestGroup; group++) {
-            most = Math.max(most, state.sent.waiting(group));
+    /** Sends a trader's request on, in the bytes that it came in unless it is an amend, behind a prefix made from its fields. Returns its place among all sent to the group. */
+    long forward(int group, Incoming request, byte[] batch, long accountAddress) {
+        Outbox outbox = requireNonNull(orders[group]);
+        if (request.deadlineMs != 0) {
+            boolean mayExpire = request.hasPrice() != 0 && hasRules5(group);
+            request.deadlineMs = mayExpire ? clocks.translate(group, request.deadlineMs) : 0;
         }
-        return most;
+        long rates = state.fees.ratesOf(accountAddress) & -request.entersOrder();
+        request.makerRate = FeeSchedules.maker(rates);
+        request.takerRate = FeeSchedules.taker(rates);
+        Writer out = outbox.begin();
+        if (request.action() == Incoming.AMEND) {
+            writeAmend(request, out);
+        } else if (request.isMarket() && request.cash != request.price) {
+            writeWithCash(request, out, Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS));
+        } else if (Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS)) {
+            request.writePrefix(out);
+            out.u8(batch[request.start] | Directive.PROTECTED)
+                    .bytes(batch, request.start + 1, request.end - request.start - 1);
+        } else {
+            request.writePrefix(out);
+            out.bytes(batch, request.start, request.end - request.start);
+        }
+        outbox.end();
+        return state.sent.add(group, request.slot, request.number);
+    }
+
+    private void writeAmend(Incoming request, Writer out) {
+        request.copyTo(amend);
+        amend.tif = request.targetIsPostOnly ? TimeInForce.POST : amend.tif;
+        amend.options = request.targetsSelfTrade;
+        amend.write(out);
+    }
+
+    /** For a market buy that has left its cash to this group. */
+    private void writeWithCash(Incoming request, Writer out, boolean marked) {
+        request.copyTo(amend);
+        amend.price = request.cash;
+        amend.write(rewritten.clear());
+        Reader bytes = new Reader().wrap(rewritten.view());
+        amend.readPrefix(bytes);
+        request.writePrefix(out);
+        out.u8(bytes.u8() | (marked ? Directive.PROTECTED : 0))
+                .bytes(bytes.buffer(), bytes.position(), bytes.remaining());
     }
 
     /** Sends the marker of {@link UncountedReduces}: a cancel of order 0, which no account has, so that it always misses. */

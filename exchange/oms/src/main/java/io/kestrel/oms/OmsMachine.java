@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.platform.Crew;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
@@ -16,7 +15,6 @@ import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.SinceRules5;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.Image;
-import io.kestrel.state.LongArray;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
@@ -36,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One order-management group: its accounts' sessions, funds and open orders.
  *
  * <p>A request comes in through {@link Intake} and {@link RequestDesk}, which freezes its funds. {@link MatchingLink}
- * sends it on, and {@link Receipts} answers it. {@link Settlement} applies its results. Under load, {@link Partitions}
- * shares all three among threads.
+ * sends it on, and {@link Receipts} answers it. {@link Settlement} applies its results.
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
@@ -55,8 +52,7 @@ public final class OmsMachine implements Machine {
     private final Sessions sessions;
     private final Leases leases;
     private final Intake intake;
-    private final ResultIntake results;
-    private final Partitions partitions;
+    private final Settlement settlement;
     private final Administration administration;
     private final Opening opening;
     private final Closings closings;
@@ -68,27 +64,16 @@ public final class OmsMachine implements Machine {
 
     public OmsMachine(int group, Outboxes outboxes) {
         this.group = group;
-        Outbox reports = outboxes.named(Streams.reports(group));
-        Reporter reporter = new Reporter(state, reports);
+        Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes);
-        // Arrays are stored in the order in which they are made.
-        LongArray receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
+        receipts = new Receipts(group, state, reporter, matching);
         sessions = new Sessions(state, matching, reporter);
         Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
-
+        intake = new Intake(state, new RequestDesk(state, matching, reporter), sessions);
         Outbox trades = outboxes.named(Streams.trades(group));
         ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
-        partitions = new Partitions(state, own -> {
-            Reporter ownReporter = new Reporter(own, own.common(reports));
-            return new Clerk(
-                    new RequestWork(own, new RequestDesk(own, matching, ownReporter)),
-                    new Answers(own, ownReporter),
-                    new Settlement(group, own, ownReporter, trades, changes));
-        });
-        intake = new Intake(state, matching, sessions, partitions);
-        receipts = new Receipts(group, state, receiptedThrough, reporter, matching, partitions);
-        results = new ResultIntake(group, state, receipts, changes, partitions);
+        settlement = new Settlement(group, state, receipts, reporter, trades, changes);
         administration = new Administration(state, treasury, sessions, matching, changes, reporter);
         opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
@@ -189,8 +174,8 @@ public final class OmsMachine implements Machine {
     public void foresee(LogCommand command) {
         if (command instanceof LogCommand.Submit submit) {
             intake.foresee(submit.batch());
-        } else if (command instanceof LogCommand.Intake read) {
-            results.foresee(read.excerpt());
+        } else if (command instanceof LogCommand.Intake results) {
+            settlement.foresee(results.excerpt());
         }
     }
 
@@ -212,7 +197,7 @@ public final class OmsMachine implements Machine {
 
     @Override
     public NodeMessage.@Nullable Refusal onExcerpt(String stream, Excerpt excerpt) {
-        return results.onResults(matchingGroup(stream, RESULTS), excerpt, leases.logTimeMs());
+        return settlement.onResults(matchingGroup(stream, RESULTS), excerpt, leases.logTimeMs());
     }
 
     @Override
@@ -345,24 +330,8 @@ public final class OmsMachine implements Machine {
             closings.beginMarks(timeMs);
         }
         if (before < 5 && version >= 5) {
-            state.startRules5();
             matching.startRules5();
         }
-    }
-
-    @Override
-    public void employ(Crew crew) {
-        partitions.employ(crew);
-    }
-
-    /** The requests, answers and orders in results that have been applied on several threads, since this machine was made. */
-    public long sharedItems() {
-        return partitions.sharedItems();
-    }
-
-    /** Those that were dealt out, but had to wait for their turn. */
-    public long leftItems() {
-        return partitions.leftItems();
     }
 
     @Override
@@ -372,7 +341,8 @@ public final class OmsMachine implements Machine {
 
     /** The results that a restore has passed over will never be settled, so an opening must come after them too. */
     private long settledThrough(int matchingGroup) {
-        return Math.max(results.settledThrough(matchingGroup), receivedIds.applyAsLong(Streams.results(matchingGroup)));
+        return Math.max(
+                settlement.settledThrough(matchingGroup), receivedIds.applyAsLong(Streams.results(matchingGroup)));
     }
 
     @Override

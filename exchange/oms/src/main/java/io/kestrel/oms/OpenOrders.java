@@ -5,8 +5,6 @@ import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SelfTrade;
-import io.kestrel.state.Fork;
-import io.kestrel.state.FreeLists;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
@@ -58,8 +56,6 @@ final class OpenOrders {
 
     private final Pool pool;
     private final Pool totals;
-    private final FreeLists free;
-    private final FreeLists freeTotals;
     private final Accounts accounts;
     private final OrderPages pages;
 
@@ -68,46 +64,11 @@ final class OpenOrders {
         totals = new Pool(memory, 2);
         this.accounts = accounts;
         this.pages = pages;
-        free = new FreeLists(memory.since(OmsState.LAYOUT_OF_RULES_5), pool);
-        freeTotals = new FreeLists(memory.since(OmsState.LAYOUT_OF_RULES_5), totals);
-    }
-
-    /** In a fork, whose {@link #count} lacks the other forks' changes. */
-    OpenOrders(OpenOrders whole, Fork fork, Accounts accounts, OrderPages pages) {
-        pool = fork.of(whole.pool);
-        totals = fork.of(whole.totals);
-        this.accounts = accounts;
-        this.pages = pages;
-        free = new FreeLists(whole.free, fork, pool);
-        freeTotals = new FreeLists(whole.freeTotals, fork, totals);
-    }
-
-    void startRules5() {
-        free.start();
-        freeTotals.start();
-    }
-
-    void level(int wanted) {
-        free.level(wanted);
-        freeTotals.level(wanted);
-    }
-
-    boolean hasSpareRows(int slot) {
-        return free.hasAny(slot) && hasSpareTotals(slot);
-    }
-
-    boolean hasSpareTotals(int slot) {
-        return freeTotals.hasAny(slot);
-    }
-
-    /** One more than the highest row of totals. */
-    int totalsLimit() {
-        return totals.limit();
     }
 
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
     int add(int slot, long accountAddress, Incoming request, int holding) {
-        int order = free.allocateUncleared(slot);
+        int order = pool.allocateUncleared();
         int page = pages.add(slot, getInt(accountAddress, Accounts.NEWEST_PAGE), request.number, order);
         long orderAddress = pool.edit(order);
         int place = OrderPages.placeOf(request.number);
@@ -142,13 +103,12 @@ final class OpenOrders {
         long open = open(orderAddress) - lots;
         pool.putLong(orderAddress, OPEN, open);
         if (open == 0) {
-            int slot = slotOf(orderAddress);
             pages.remove(getInt(orderAddress, PAGE), place(orderAddress));
             accounts.countOrders(accountAddress, -1);
             if (getInt(orderAddress, TOTALS) != Pool.NONE) {
-                freeTotals.free(slot, getInt(orderAddress, TOTALS));
+                totals.free(getInt(orderAddress, TOTALS));
             }
-            free.free(slot, order);
+            pool.free(order);
         }
     }
 
@@ -159,7 +119,7 @@ final class OpenOrders {
         long before = improvement(orderAddress);
         long sum = before + improvement;
         if (getInt(orderAddress, TOTALS) == Pool.NONE) {
-            pool.putInt(orderAddress, TOTALS, freeTotals.allocateUncleared(slotOf(orderAddress)));
+            pool.putInt(orderAddress, TOTALS, totals.allocateUncleared());
         }
         long sums = totals.edit(getInt(orderAddress, TOTALS));
         totals.putLong(sums, FILLED, filled);
@@ -191,16 +151,12 @@ final class OpenOrders {
     /** The row of an order's totals, which it is given if it has none. It keeps the row until it closes. */
     int openTotals(int order) {
         if (totalsOf(view(order)) == Pool.NONE) {
-            pool.putInt(pool.edit(order), TOTALS, freeTotals.allocateUncleared(slotOf(view(order))));
+            pool.putInt(pool.edit(order), TOTALS, totals.allocateUncleared());
             long sums = totals.edit(totalsOf(view(order)));
             totals.putLong(sums, FILLED, 0);
             totals.putLong(sums, IMPROVEMENT, 0);
         }
         return totalsOf(view(order));
-    }
-
-    private int slotOf(long orderAddress) {
-        return pages.slot(getInt(orderAddress, PAGE));
     }
 
     static int totalsOf(long orderAddress) {
@@ -286,11 +242,6 @@ final class OpenOrders {
 
     int count() {
         return pool.size();
-    }
-
-    /** See {@link Pool#addToSize}. */
-    void addToCount(int orders) {
-        pool.addToSize(orders);
     }
 
     /** One more than the highest record ever used. */

@@ -2,17 +2,11 @@ package io.kestrel.oms;
 
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
-import static java.util.Objects.requireNonNull;
 
-import io.kestrel.state.Fork;
-import io.kestrel.state.FreeLists;
 import io.kestrel.state.HashIndex;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
-import io.kestrel.state.Prefetcher;
-import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an account's open orders by request number, and lists them in that order. Numbers are consecutive, so one cache
@@ -33,8 +27,6 @@ final class OrderPages {
     private static final int ORDERS = 6;
     private static final int WORDS = 8;
 
-    final FreeLists free;
-
     private final Accounts accounts;
     private final Pool pool;
     private final HashIndex index;
@@ -44,71 +36,12 @@ final class OrderPages {
     /** Its one word says whether the gaps are filed, which they are from the second rules on. */
     private final LongArray filesGaps;
 
-    // The index and the gaps are common to all accounts.
-    private final Effect addToIndex;
-    private final Effect removeFromIndex;
-    private final Effect addGap;
-    private final Effect removeGap;
-
-    /** Only in a fork: the pages that it has made, which the index lacks until the merge. That may also have dropped ones. */
-    private final @Nullable IntArrayList unindexed;
-
-    /** Those of the changes to the index that a fork has postponed. */
-    private final IntArrayList hashes = new IntArrayList();
-
-    private final Prefetcher lines = new Prefetcher(Run.MESSAGES);
-
     OrderPages(Memory memory, Accounts accounts) {
         this.accounts = accounts;
         pool = new Pool(memory, WORDS);
         index = new HashIndex(memory);
         gaps = new PageGaps(memory.since(OmsState.LAYOUT_OF_RULES_2));
         filesGaps = memory.since(OmsState.LAYOUT_OF_RULES_2).array(1);
-        free = new FreeLists(memory.since(OmsState.LAYOUT_OF_RULES_5), pool);
-        addToIndex = (hash, page, unused) -> index.add(hash, page);
-        removeFromIndex = (hash, page, unused) -> index.remove(hash, page);
-        addGap = (slot, pageBefore, key) -> gaps.add(slot, key, pageBefore);
-        removeGap = (slot, unused, key) -> gaps.remove(slot, key);
-        unindexed = null;
-    }
-
-    /** In a fork, which cannot list an account's orders. */
-    OrderPages(OrderPages whole, Fork fork, Accounts accounts, Postponed postponed) {
-        this.accounts = accounts;
-        pool = fork.of(whole.pool);
-        index = whole.index;
-        gaps = whole.gaps;
-        filesGaps = whole.filesGaps;
-        free = new FreeLists(whole.free, fork, pool);
-        addToIndex = noting(postponed.standInFor(whole.addToIndex));
-        removeFromIndex = noting(postponed.standInFor(whole.removeFromIndex));
-        addGap = postponed.standInFor(whole.addGap);
-        removeGap = postponed.standInFor(whole.removeGap);
-        unindexed = new IntArrayList();
-    }
-
-    private Effect noting(Effect onIndex) {
-        return (hash, page, unused) -> {
-            hashes.addInt(hash);
-            onIndex.apply(hash, page, 0);
-        };
-    }
-
-    /** Call it as a fork begins its work. */
-    void onOpened() {
-        requireNonNull(unindexed).clear();
-        hashes.clear();
-    }
-
-    /** Fetches the lines of the index that a fork has left the merge to change. */
-    void join(OrderPages fork) {
-        for (int at = 0; at < fork.hashes.size(); at++) {
-            lines.add(index.lineOf(index.home(fork.hashes.getInt(at))));
-            if (at % Run.MESSAGES == Run.MESSAGES - 1) {
-                lines.fetch();
-            }
-        }
-        lines.fetch();
     }
 
     void startRules2() {
@@ -136,17 +69,14 @@ final class OrderPages {
     }
 
     private int append(int slot, int newest, long request) {
-        int page = free.allocate(slot);
+        int page = pool.allocate();
         long pageAddress = pool.edit(page);
         pool.putLong(pageAddress, ORDINAL, ordinalOf(request));
         pool.putInt(pageAddress, SLOT, slot);
         link(slot, newest, page);
         accounts.setInt(slot, Accounts.NEWEST_PAGE, page);
-        addToIndex.apply(hash(slot, request), page, 0);
-        if (unindexed != null) {
-            unindexed.addInt(page);
-        }
-        refile(slot, 0, gapKey(newest, page), newest);
+        index.add(hash(slot, request), page);
+        gaps.add(slot, gapKey(newest, page), newest);
         if (newest != Pool.NONE && count(newest) == 0) {
             drop(newest);
         }
@@ -169,21 +99,18 @@ final class OrderPages {
         int slot = getInt(pageAddress, SLOT);
         joinGaps(slot, getInt(pageAddress, OLDER), page, getInt(pageAddress, NEWER));
         link(slot, getInt(pageAddress, OLDER), getInt(pageAddress, NEWER));
-        removeFromIndex.apply(HashIndex.hash(slot, getLong(pageAddress, ORDINAL)), page, 0);
+        index.remove(HashIndex.hash(slot, getLong(pageAddress, ORDINAL)), page);
         pool.putInt(pageAddress, SLOT, Pool.NONE);
-        free.free(slot, page);
+        pool.free(page);
     }
 
     private void joinGaps(int slot, int older, int dropped, int newer) {
-        refile(slot, gapKey(dropped, newer), 0, Pool.NONE);
-        refile(slot, gapKey(older, dropped), gapKey(older, newer), older);
-    }
-
-    /** Nearly every gap is short, and has the key zero. */
-    private void refile(int slot, long oldKey, long newKey, int pageBefore) {
-        if (oldKey != newKey) {
-            removeGap.apply(slot, 0, oldKey);
-            addGap.apply(slot, pageBefore, newKey);
+        gaps.remove(slot, gapKey(dropped, newer));
+        long before = gapKey(older, dropped);
+        long joined = gapKey(older, newer);
+        if (joined != before) {
+            gaps.remove(slot, before);
+            gaps.add(slot, joined, older);
         }
     }
 
@@ -192,9 +119,9 @@ final class OrderPages {
         return order(covers(likelyPage, slot, request) ? likelyPage : findPage(slot, request), request);
     }
 
-    /** The order that a page has in the place of this number, whether or not the page covers it. A dropped page has none. */
+    /** The order that a page has in the place of this number, whether or not the page covers it. */
     int order(int page, long request) {
-        return getInt(pool.peek(page), ORDERS + placeOf(request));
+        return getInt(pool.view(page), ORDERS + placeOf(request));
     }
 
     /** The account's oldest order whose request is above {@code request}, or {@link Pool#NONE}. */
@@ -249,16 +176,6 @@ final class OrderPages {
         for (int at = index.first(hash); at != HashIndex.END; at = index.next(at, hash)) {
             if (covers(index.record(at), slot, request)) {
                 return index.record(at);
-            }
-        }
-        return unindexed == null ? Pool.NONE : findAmong(unindexed, slot, request);
-    }
-
-    private int findAmong(IntArrayList made, int slot, long request) {
-
-        for (int at = made.size() - 1; at >= 0; at--) {
-            if (covers(made.getInt(at), slot, request)) {
-                return made.getInt(at);
             }
         }
         return Pool.NONE;
@@ -319,17 +236,6 @@ final class OrderPages {
 
     int count(int page) {
         return getInt(pool.view(page), COUNT);
-    }
-
-    /** Whether taking one order off would drop it. One or zero, and zero for a page that has been dropped. */
-    int isNearlyDropped(int page) {
-        long pageAddress = pool.peek(page);
-        return (1 - Worklist.isNonZero(getInt(pageAddress, COUNT) - 1))
-                & Worklist.isNonZero(getInt(pageAddress, NEWER));
-    }
-
-    int slot(int page) {
-        return getInt(pool.view(page), SLOT);
     }
 
     int older(int page) {

@@ -8,6 +8,8 @@ import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Receipt;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
+import io.kestrel.state.Prefetcher;
 
 /** Answers requests when the matching groups' receipts for them come back. */
 final class Receipts {
@@ -24,8 +26,7 @@ final class Receipts {
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
-    private final Partitions partitions;
-    private final Items run = new Items(RUN_REQUESTS);
+    private final Prefetcher lines = new Prefetcher(RUN_REQUESTS);
     private final PaddedCopy block = new PaddedCopy();
     private final Reader message = new Reader();
     private Reader messages = new Reader();
@@ -38,19 +39,12 @@ final class Receipts {
     private int unanswered;
     private long timeMs;
 
-    Receipts(
-            int omsGroup,
-            OmsState state,
-            LongArray receiptedThrough,
-            Reporter reporter,
-            MatchingLink matching,
-            Partitions partitions) {
-        this.partitions = partitions;
+    Receipts(int omsGroup, OmsState state, Reporter reporter, MatchingLink matching) {
         this.matching = matching;
         this.omsGroup = omsGroup;
         this.state = state;
         this.reporter = reporter;
-        this.receiptedThrough = receiptedThrough;
+        receiptedThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
     }
 
     boolean hasSentTo(int group) {
@@ -85,7 +79,7 @@ final class Receipts {
     void resume() {
         for (int done = 0; done < SLICE_REQUESTS && isPaused(); ) {
             if (unanswered > 0) {
-                done += answer(SLICE_REQUESTS - done);
+                done += answerRun();
             } else if (messages.nextMessage(message)) {
                 begin(Receipt.read(message));
             }
@@ -122,47 +116,65 @@ final class Receipts {
         }
     }
 
-    /** Answers a run, or deals runs out until it has {@code enough}. Returns how many requests that was. */
-    private int answer(int enough) {
-        if (!partitions.begin(unanswered)) {
-            return answerRun();
-        }
-        while (unanswered > 0 && partitions.size() < enough && partitions.hasRoomFor(RUN_REQUESTS)) {
-            takeRun();
-            for (int at = 0; at < run.size; at++) {
-                partitions.add(run.slot(at), run.detail(at), run.first(at), run.second(at));
-            }
-        }
-        partitions.deal.matchingGroup = matchingGroup;
-        partitions.deal.timeMs = timeMs;
-        partitions.apply(Clerk::answers);
-        return partitions.size();
-    }
-
     private int answerRun() {
-        Answers answers = partitions.clerk.answers();
-        boolean asForeseen = !state.venue.hasRules5() && nextSequence == state.sent.lastAnswered(matchingGroup) + 1;
-        answers.begin(matchingGroup, timeMs, asForeseen);
-        takeRun();
-        answers.prepare(run, 0, run.size);
-        for (int at = 0; at < run.size; at++) {
-            answers.apply(at);
+        SentRequests sent = state.sent;
+        boolean asForeseen = nextSequence == sent.lastAnswered(matchingGroup) + 1;
+        int length = sent.waitingRun(matchingGroup, Math.min(RUN_REQUESTS, unanswered));
+        long run = sent.answer(matchingGroup, length, nextSequence);
+        fetchAccounts(run, length);
+        if (!asForeseen) {
+            correctWindows(run, length, matchingGroup, nextSequence);
         }
-        return run.size;
-    }
-
-    private void takeRun() {
-        int length = state.sent.waitingRun(matchingGroup, Math.min(RUN_REQUESTS, unanswered));
-        long sent = state.sent.answer(matchingGroup, length, nextSequence);
-        run.size = 0;
-        for (int at = 0; at < length; at++) {
-            run.add(
-                    SentRequests.slot(sent, at),
-                    SentRequests.flags(sent, at),
-                    SentRequests.number(sent, at),
-                    nextSequence + at);
-        }
+        report(run, length, matchingGroup, nextSequence);
         nextSequence += length;
         unanswered -= length;
+        return length;
+    }
+
+    private void fetchAccounts(long run, int length) {
+        for (int at = 0; at < length; at++) {
+            lines.add(state.accounts.view(SentRequests.slot(run, at)));
+        }
+        lines.fetch();
+    }
+
+    private void correctWindows(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            lines.add(state.windows.lineOf(
+                    state.accounts.view(SentRequests.slot(run, at)), SentRequests.number(run, at)));
+        }
+        lines.fetch();
+        for (int at = 0; at < length; at++) {
+            long accountAddress = state.accounts.view(SentRequests.slot(run, at));
+            long answer = ResendWindows.accepted(group, firstSequence + at);
+            if (!SentRequests.isPart(run, at)) {
+                state.windows.correct(accountAddress, SentRequests.number(run, at), answer);
+            }
+        }
+    }
+
+    private void report(long run, int length, int group, long firstSequence) {
+        for (int at = 0; at < length; at++) {
+            long number = SentRequests.number(run, at);
+            if (SentRequests.isPart(run, at)) {
+                state.sent.onPartAnswered(group, run, at);
+                onPart(SentRequests.slot(run, at), number, group, firstSequence + at);
+            } else if (number != 0) {
+                reporter.accepted(
+                        state.accounts.edit(SentRequests.slot(run, at)), number, group, firstSequence + at, timeMs);
+            } else if (SentRequests.slot(run, at) != Pool.NONE) {
+                // Of this group's own requests, only the marker has a slot.
+                state.uncounted.onMarkerAnswered(group, firstSequence + at);
+            }
+        }
+    }
+
+    /** A request that went out in parts is accepted with the last of them to be acknowledged. */
+    private void onPart(int slot, long number, int group, long sequence) {
+        if (state.sent.answerPart(slot, number)) {
+            long accountAddress = state.accounts.edit(slot);
+            state.windows.correct(accountAddress, number, ResendWindows.accepted(group, sequence));
+            reporter.accepted(accountAddress, number, group, sequence, timeMs);
+        }
     }
 }

@@ -34,7 +34,7 @@ final class RequestDesk {
         }
     }
 
-    void onRequest(Incoming request, byte[] batch, long timeMs) {
+    private void onRequest(Incoming request, byte[] batch, long timeMs) {
         if (!numbers.use(request)) {
             return;
         }

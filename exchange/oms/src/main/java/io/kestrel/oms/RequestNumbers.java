@@ -9,18 +9,14 @@ final class RequestNumbers {
     private final Accounts accounts;
     private final ResendWindows windows;
     private final AccountCursor account;
-    private final Venue venue;
-    private final SentRequests sent;
-    private final Forwarder forwarder;
+    private final MatchingLink matching;
     private final Reporter reporter;
 
     RequestNumbers(OmsState state, AccountCursor account, MatchingLink matching, Reporter reporter) {
         accounts = state.accounts;
         windows = state.windows;
         this.account = account;
-        venue = state.venue;
-        sent = state.sent;
-        forwarder = new Forwarder(state, matching);
+        this.matching = matching;
         this.reporter = reporter;
     }
 
@@ -43,9 +39,8 @@ final class RequestNumbers {
     }
 
     void forward(Incoming request, byte[] batch, int group) {
-        forwarder.forward(group, request, batch, account.address());
-        long answer = venue.hasRules5() ? ResendWindows.PENDING : ResendWindows.foreseen(group, sent.lastSent(group));
-        windows.record(account.address(), request, answer);
+        long place = matching.forward(group, request, batch, account.address());
+        windows.record(account.address(), request, ResendWindows.foreseen(group, place));
     }
 
     /** For a request that has gone to matching in parts. */

@@ -6,26 +6,10 @@ import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
-import io.kestrel.protocol.Varints;
 import java.util.Arrays;
 
 /** Requests of a gateway's batch, and after them at most one other item. */
 final class RequestRun extends Run {
-    /** The session of a dealt item that has turned out to be no request that the rules know. */
-    static final long UNREADABLE = 0;
-
-    /** In place of an account, for an item that must be applied alone. */
-    static final int BARRIER = -1;
-
-    /** A bit for each action that always names an instrument. */
-    private static final int ON_ONE_INSTRUMENT = 1 << Incoming.NEW
-            | 1 << Incoming.CANCEL
-            | 1 << Incoming.REDUCE
-            | 1 << Incoming.REPLACE
-            | 1 << Incoming.AMEND;
-
-    private static final Request NOTHING = new Request();
-
     final Incoming[] requests = new Incoming[MESSAGES];
 
     /** Where the other item starts, or {@link #end} if there is none. */
@@ -51,54 +35,15 @@ final class RequestRun extends Run {
             }
             // An item that claims more than is left takes the rest of the batch with it.
             end = Math.min(endOfItem(batch, otherItem), batch.length());
-            if (!readUnusualRequest(batch, otherItem, requests[count])) {
+            if (!readUnusualRequest(batch, otherItem)) {
                 return;
             }
-            if (requests[count++].cancelsEverywhere()) {
+            if (requests[count - 1].cancelsEverywhere()) {
                 // Its work must count before the next item is applied.
                 otherItem = end;
                 return;
             }
         }
-    }
-
-    /** Reads items that have been dealt out, which needs the fifth rules. */
-    void decode(PaddedCopy batch, Items items, int first, int size) {
-        byte[] bytes = batch.bytes();
-        for (int item = 0; item < size; item++) {
-            int at = items.detail(first + item);
-            Incoming request = requests[item];
-            if (!request.readItem(bytes, at + 1, endOfItem(batch, at), Request.HAS_DEADLINE)
-                    && !readUnusualRequest(batch, at, request)) {
-                request.set(NOTHING);
-                request.session = UNREADABLE;
-            }
-        }
-        count = size;
-    }
-
-    /**
-     * The account of the item that starts here, or {@link #BARRIER}. It reads as little as it can, so the item may yet be unreadable. This
-     * spoils the run.
-     */
-    int accountOf(PaddedCopy batch, int at) {
-        byte[] bytes = batch.bytes();
-        // Most sessions have a number of one byte. A varint's last byte is not negative, which shows whether all of it
-        // was skipped.
-        int head = bytes[at + 1] >= 0 ? at + 2 : at + 1 + Varints.wideBytes(Varints.wideWordAt(bytes, at + 1));
-        if (bytes[head - 1] >= 0 && bytes[head] == (Request.PREFIX | Request.HAS_DEADLINE)) {
-            head += 1 + Varints.wideBytes(Varints.wideWordAt(bytes, head + 1));
-        }
-        int account = Varints.wordAt(bytes, head + 1);
-        if ((bytes[at + 1] & 0x7F) != 0
-                && bytes[head - 1] >= 0
-                && Varints.bytes(account) <= Integer.BYTES
-                && (ON_ONE_INSTRUMENT >>> (bytes[head] & 7) & 1) != 0
-                && endOfItem(batch, at) <= batch.length()) {
-            return Varints.decode(account);
-        }
-        Incoming request = requests[0];
-        return readUnusualRequest(batch, at, request) && !request.cancelsEverywhere() ? request.account : BARRIER;
     }
 
     /** Returns where the first item that it has not taken starts. */
@@ -119,7 +64,7 @@ final class RequestRun extends Run {
         return at;
     }
 
-    private boolean readUnusualRequest(PaddedCopy batch, int at, Incoming request) {
+    private boolean readUnusualRequest(PaddedCopy batch, int at) {
         Reader item = batch.reader(at + 1, endOfItem(batch, at));
         try {
             submission.read(item);
@@ -129,7 +74,7 @@ final class RequestRun extends Run {
         if (submission.kind != Submission.Kind.REQUEST || submission.session == 0 || isUnknown(submission, venue)) {
             return false;
         }
-
+        Incoming request = requests[count++];
         request.set(submission.request);
         request.end = item.position();
         item = batch.reader(at + 1, endOfItem(batch, at));

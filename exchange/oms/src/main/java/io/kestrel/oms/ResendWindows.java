@@ -5,16 +5,14 @@ import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
-import io.kestrel.state.Fork;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 
 /**
- * For each account's latest {@link Report#RESEND_WINDOW} requests, a hash of the content and the answer. Before the fifth rules, an accepted
+ * For each account's latest {@link Report#RESEND_WINDOW} requests, a hash of the content and the answer. An accepted
  * request's answer is written before its receipt comes, foreseeing that its sequence will be its place among the
  * requests sent to its matching group. That holds while no other group sends there, and saves a cache miss a request.
- * But a place depends on other accounts' requests, so under the fifth rules the answer is pending until the receipt.
  */
 @SuppressWarnings("EnumOrdinal") // An outcome is stored as it is sent.
 final class ResendWindows {
@@ -37,13 +35,6 @@ final class ResendWindows {
         this.accounts = accounts;
         this.sent = sent;
         entries = memory.array(WINDOW_WORDS);
-    }
-
-    /** In a fork, which opens no window. */
-    ResendWindows(ResendWindows whole, Fork fork, Accounts accounts) {
-        this.accounts = accounts;
-        sent = whole.sent;
-        entries = fork.of(whole.entries);
     }
 
     static long accepted(int matchingGroup, long sequence) {

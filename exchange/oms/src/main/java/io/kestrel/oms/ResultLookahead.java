@@ -6,7 +6,7 @@ import io.kestrel.state.Prefetcher;
 /** Pulls into the cache what the next results will need, as {@link RequestLookahead} does. */
 final class ResultLookahead {
     /** For one result: a fill of two amended orders that empties two pages. */
-    static final int MOST_LINES = 28;
+    static final int MOST_LINES = 27;
 
     private final Accounts accounts;
     private final Holdings holdings;
@@ -18,13 +18,14 @@ final class ResultLookahead {
     private final long[] requests = new long[2 * Run.MESSAGES];
     private final long[] records = new long[requests.length];
     private final int[] emptying = new int[requests.length];
-    private final Worklist named = new Worklist();
-    /** The orders that fills name. */
-    private final int[] filled = new int[requests.length + 1];
+    /** The order that each fill names first. */
+    private final int[] takers = new int[Run.MESSAGES];
 
-    private int fills;
-    /** Those whose proceeds are not in asset 0, which the account itself points to. */
-    private final Worklist receiving = new Worklist();
+    private final Worklist named = new Worklist();
+    private final int[] sellers = new int[Run.MESSAGES];
+    private final Worklist buying = new Worklist();
+    /** The fills whose sellers are not paid in asset 0, which the account itself points to. */
+    private final Worklist selling = new Worklist();
 
     ResultLookahead(OmsState state) {
         accounts = state.accounts;
@@ -36,18 +37,20 @@ final class ResultLookahead {
     }
 
     void run(ResultRun run) {
+        FlatResult[] results = run.results;
+        int count = run.count;
         Prefetcher lines = run.lines;
-        name(run, lines);
+        name(results, count, run.slots, lines);
         lines.fetchAndKeep();
 
         listAccounts(run.slots, lines);
         named.locate(pages.index(), lines);
-        listBuckets(run, lines);
+        listBuckets(results, run.slots, lines);
         lines.fetchAndKeep();
 
         listPages(lines);
         System.arraycopy(named.keys, 0, run.likelyPages, 0, named.size);
-        listProceeds(run.slots, lines);
+        listProceeds(lines);
         lines.fetchAndKeep();
 
         listOrders(lines);
@@ -57,18 +60,27 @@ final class ResultLookahead {
         lines.fetchAndKeep();
     }
 
-    /** Leaves each account where its slot will be. */
-    private void name(ResultRun run, Prefetcher lines) {
+    /** Leaves each account where its slot will be. A maker is written for every result, and kept only for a fill. */
+    private void name(FlatResult[] results, int count, int[] slots, Prefetcher lines) {
         int size = 0;
-        for (int at = 0; at < run.named; at++) {
-            run.slots[at] = run.account(at);
-            requests[at] = run.request(at);
-            lines.add(accounts.lineOfSlot(run.slots[at]));
-            filled[size] = at;
-            size += 1 - Worklist.isNonZero(run.result(at).kind - FlatResult.FILL);
+        int fills = 0;
+        for (int at = 0; at < count; at++) {
+            FlatResult result = results[at];
+            slots[size] = result.account;
+            requests[size] = result.request;
+            slots[size + 1] = result.makerAccount;
+            requests[size + 1] = result.makerRequest;
+            takers[fills] = size;
+            buying.owners[fills] = at;
+            int isFill = 1 - Worklist.isNonZero(result.kind - FlatResult.FILL);
+            fills += isFill;
+            size += 1 + isFill;
         }
-        named.size = run.named;
-        fills = size;
+        named.size = size;
+        buying.size = fills;
+        for (int at = 0; at < size; at++) {
+            lines.add(accounts.lineOfSlot(slots[at]));
+        }
     }
 
     private void listAccounts(int[] slots, Prefetcher lines) {
@@ -80,16 +92,19 @@ final class ResultLookahead {
         }
     }
 
-    private void listBuckets(ResultRun run, Prefetcher lines) {
+    private void listBuckets(FlatResult[] results, int[] slots, Prefetcher lines) {
         int size = 0;
-        for (int at = 0; at < fills; at++) {
-            int order = filled[at];
-            int asset = venue.assetReceived(run.result(order).instrument, run.buys(order));
-            receiving.keys[size] = Holdings.hash(run.slots[order], asset);
-            size += Worklist.isNonZero(asset);
+        for (int at = 0; at < buying.size; at++) {
+            FlatResult fill = results[buying.owners[at]];
+            buying.keys[at] = Holdings.hash(slots[takers[at] + 1 - fill.takerBuys], venue.base(fill.instrument));
+            sellers[at] = slots[takers[at] + fill.takerBuys];
+            int quote = venue.quote(fill.instrument);
+            selling.keys[size] = Holdings.hash(sellers[at], quote);
+            size += Worklist.isNonZero(quote);
         }
-        receiving.size = size;
-        receiving.locate(holdings.index(), lines);
+        selling.size = size;
+        selling.locate(holdings.index(), lines);
+        buying.locate(holdings.index(), lines);
     }
 
     private void listPages(Prefetcher lines) {
@@ -99,13 +114,15 @@ final class ResultLookahead {
         }
     }
 
-    private void listProceeds(int[] slots, Prefetcher lines) {
-        for (int at = 0; at < fills; at++) {
-            lines.add(holdings.lineOf(holdings.cash(slots[filled[at]])));
+    private void listProceeds(Prefetcher lines) {
+        buying.resolve(holdings.index());
+        for (int at = 0; at < buying.size; at++) {
+            lines.add(holdings.lineOf(buying.keys[at]));
+            lines.add(holdings.lineOf(holdings.cash(sellers[at])));
         }
-        receiving.resolve(holdings.index());
-        for (int at = 0; at < receiving.size; at++) {
-            lines.add(holdings.lineOf(receiving.keys[at]));
+        selling.resolve(holdings.index());
+        for (int at = 0; at < selling.size; at++) {
+            lines.add(holdings.lineOf(selling.keys[at]));
         }
     }
 
@@ -117,7 +134,7 @@ final class ResultLookahead {
             records[at] = orders.view(pages.order(page, requests[at]));
             lines.add(records[at]);
             emptying[dropped] = page;
-            dropped += pages.isNearlyDropped(page);
+            dropped += (1 - Worklist.isNonZero(pages.count(page) - 1)) & Worklist.isNonZero(pages.newer(page));
         }
         for (int at = 0; at < dropped; at++) {
             lines.add(pages.lineOf(pages.older(emptying[at])));

@@ -8,11 +8,11 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.PaddedCopy;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Result;
-import io.kestrel.protocol.Varints;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
 
 /**
- * Decodes excerpts of the results streams. It keeps this group's place in each stream,
+ * Decodes excerpts of the results streams, and finds the orders that they name. It keeps this group's place in each stream,
  * by which it checks that an excerpt has left out none of its results.
  */
 final class ResultReader {
@@ -27,14 +27,20 @@ final class ResultReader {
     private final PaddedCopy messages = new PaddedCopy();
     private final Result result = new Result();
     private final Runs<ResultRun> runs;
-    private final ResultRun decoded;
-    private final Glance glance = new Glance();
     private int position;
     private long lastId;
 
+    /** The next result's order, as a {@link ResultRun} counts them. */
+    private int named;
+
+    // Where the current result's order is, and a fill's maker.
+    private int slot;
+    private int likelyPage;
+    private int makerSlot;
+    private int makersLikelyPage;
+
     ResultReader(int omsGroup, OmsState state) {
         this.omsGroup = omsGroup;
-        decoded = new ResultRun(omsGroup);
         lastPicked = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         readThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         runs = new Runs<>(state, () -> new ResultRun(omsGroup), new ResultLookahead(state)::run);
@@ -97,79 +103,40 @@ final class ResultReader {
         return position < messages.length();
     }
 
-    int bytesLeft() {
-        return messages.length() - position;
-    }
-
-    PaddedCopy messages() {
-        return messages;
-    }
-
     /** Reads on in a whole excerpt. */
     ResultRun nextRun() {
         ResultRun run = runs.at(messages, position);
         position = run.end;
+        named = 0;
         return run;
     }
 
-    /** What dealing a result out takes. If the rest of it turns out not to decode, these mean nothing, and do no harm. */
-    static final class Glance {
-        int start;
-        long id;
-        long sequence;
-        int account;
-        int makerAccount;
-        boolean isFill;
-        boolean hasCause;
-    }
-
-    /** Reads on in a whole excerpt, but only as far into the next result as its accounts. The object is used again. */
-    Glance glance() {
-        byte[] bytes = messages.bytes();
-        int head = bytes[position + 1];
-        int at = position + 2;
-        long sequence = Varints.wideWordAt(bytes, at);
-        int instrument = Varints.wordAt(bytes, at += Varints.wideBytes(sequence));
-        int account = Varints.wordAt(bytes, at += Varints.bytes(instrument));
-        int request = Varints.wordAt(bytes, at += Varints.bytes(account));
-        int maker = Varints.wordAt(bytes, at + Varints.bytes(request));
-        int kind = head & 3;
-        // A length less one has this bit only if its number has not ended within the word.
-        int tooLong = (Varints.wideBytes(sequence) - 1) >>> 1
-                | (Varints.bytes(instrument) - 1)
-                | (Varints.bytes(account) - 1)
-                | (kind == FlatResult.FILL ? (Varints.bytes(request) - 1) | (Varints.bytes(maker) - 1) : 0);
-        glance.start = position;
-        if (Addressees.areIn(head) || (tooLong & Integer.BYTES) != 0) {
-            return readWhole();
+    /** Makes one of a run's results the current one. Ask for each of them once, in order. */
+    FlatResult next(ResultRun run, int at) {
+        FlatResult current = run.results[at];
+        lastId += run.idSteps[at];
+        slot = run.slots[named];
+        likelyPage = run.likelyPages[named++];
+        if (current.kind == FlatResult.FILL) {
+            makerSlot = run.slots[named];
+            makersLikelyPage = run.likelyPages[named++];
         }
-        position += 1 + (bytes[position] & 0xFF);
-        glance.id = ++lastId;
-        glance.sequence = Varints.decodeWide(sequence);
-        glance.account = Varints.decode(account);
-        glance.makerAccount = Varints.decode(maker);
-        glance.isFill = kind == FlatResult.FILL;
-        glance.hasCause = ResultRun.hasCause(kind, Addressees.isIndirect(head));
-        return glance;
+        return current;
     }
 
-    private Glance readWhole() {
-        position = decoded.read(messages, position, 0);
-        FlatResult whole = decoded.results[0];
-        glance.id = lastId += decoded.idSteps[0];
-        glance.sequence = whole.sequence;
-        glance.account = whole.account;
-        glance.makerAccount = whole.makerAccount;
-        glance.isFill = whole.kind == FlatResult.FILL;
-        glance.hasCause = ResultRun.hasCause(whole.kind, whole.indirect);
-        return glance;
+    long currentId() {
+        return lastId;
     }
 
-    /** Gives a run's results their IDs. Call it once for each run, in order. */
-    void identify(ResultRun run) {
-        for (int at = 0; at < run.count; at++) {
-            run.ids[at] = lastId += run.idSteps[at];
-        }
+    /** Whether this group has used the account of the current result's order, or of its maker. */
+    boolean hasAccount(boolean maker) {
+        return (maker ? makerSlot : slot) != Pool.NONE;
+    }
+
+    /** Moves a cursor to that order, if {@link #hasAccount}. */
+    void find(FlatResult current, boolean maker, OrderCursor order) {
+        order.account.moveTo(maker ? makerSlot : slot);
+        order.moveToRequest(maker ? current.makerRequest : current.request, maker ? makersLikelyPage : likelyPage);
     }
 
     /** The ID through which a matching group's results have been applied. */

@@ -86,8 +86,9 @@ final class SentRequests {
         }
     }
 
-    void add(int group, int slot, long number) {
-        append(group, slot, number);
+    /** Returns the request's place. */
+    long add(int group, int slot, long number) {
+        return append(group, slot, number);
     }
 
     void addPart(int group, int slot, long number) {
@@ -104,15 +105,19 @@ final class SentRequests {
         return waitingCopies.get(group);
     }
 
+    /** Call it for each part of an answered run. */
+    void onPartAnswered(int group, long run, int at) {
+        if ((getLong(run, at * ENTRY_WORDS + SLOT) & IS_COPY) != 0) {
+            waitingCopies.add(group, -1);
+        }
+    }
+
     void expectParts(int slot, long number, int parts) {
         partsLeft.set(partsLeft.insert(slot, number), 0, parts);
     }
 
-    /** Call it for each part of an answered run. Returns whether it was the last that the request needed. */
-    boolean answerPart(int group, int flags, int slot, long number) {
-        if (((long) flags << Integer.SIZE & IS_COPY) != 0) {
-            waitingCopies.add(group, -1);
-        }
+    /** Returns whether it was the last that the request needed. */
+    boolean answerPart(int slot, long number) {
         int row = partsLeft.find(slot, number);
         boolean last = row != Pool.NONE && partsLeft.add(row, 0, -1) == 0;
         if (last) {
@@ -121,7 +126,7 @@ final class SentRequests {
         return last;
     }
 
-    private void append(int group, long slot, long number) {
+    private long append(int group, long slot, long number) {
         long queue = queues.edit(group);
         int entry = (int) getLong(queue, END);
         long address = entries.edit(entry, ENTRY_WORDS);
@@ -135,10 +140,7 @@ final class SentRequests {
         }
         queues.putLong(queue, END, end);
         count(queue, LAST_SENT, 1);
-    }
-
-    long lastSent(int group) {
-        return queues.get(group, LAST_SENT);
+        return getLong(queue, LAST_SENT);
     }
 
     long lastAnswered(int group) {
@@ -199,13 +201,8 @@ final class SentRequests {
         return (int) getLong(run, at * ENTRY_WORDS + SLOT);
     }
 
-    /** For {@link #isPart} and {@link #answerPart}. */
-    static int flags(long run, int at) {
-        return (int) (getLong(run, at * ENTRY_WORDS + SLOT) >>> Integer.SIZE);
-    }
-
-    static boolean isPart(int flags) {
-        return ((long) flags << Integer.SIZE & IS_PART) != 0;
+    static boolean isPart(long run, int at) {
+        return (getLong(run, at * ENTRY_WORDS + SLOT) & IS_PART) != 0;
     }
 
     /** Zero for a request that order management made itself. */
@@ -227,67 +224,6 @@ final class SentRequests {
             drop(queue, entries.get(entry + (leap - 1) * ENTRY_WORDS + SEQUENCE) < sequence ? leap : 1);
         }
         return FORGOTTEN;
-    }
-
-    /** Finds the requests that results name as their causes, and changes nothing. Any sequence gives the same, whatever was asked before. */
-    final class Causes {
-        private int group;
-        private long lastAsked;
-
-        // The answered entries of one chunk, and how many follow them.
-        private int first;
-        private int length;
-        private long later;
-
-        /** It lasts until the queue next changes. */
-        void begin(int matchingGroup) {
-            group = matchingGroup;
-            lastAsked = Long.MIN_VALUE;
-            later = queues.get(group, ANSWERED);
-            moveTo((int) queues.get(group, OLDEST));
-        }
-
-        private void moveTo(int entry) {
-            first = entry;
-            length = (int) Math.min(later, leftInChunk(entry));
-            later -= length;
-        }
-
-        /** The {@link #number} of the answered entry that has a sequence, or {@link #FORGOTTEN}. */
-        long of(long sequence) {
-            if (sequence < lastAsked) {
-                begin(group);
-            }
-            lastAsked = sequence;
-            while (later > 0 && sequenceAt(length - 1) < sequence) {
-                moveTo(after(first, length));
-            }
-            // Sequences are consecutive unless another group's orders came between.
-            long guess = sequence - sequenceAt(0);
-            int at = guess >= 0 && guess < length && sequenceAt((int) guess) == sequence
-                    ? (int) guess
-                    : search(sequence);
-            return at < length && sequenceAt(at) == sequence
-                    ? entries.get(first + at * ENTRY_WORDS + NUMBER)
-                    : FORGOTTEN;
-        }
-
-        private int search(long sequence) {
-            int low = 0;
-            for (int high = length; low < high; ) {
-                int middle = (low + high) >>> 1;
-                if (sequenceAt(middle) < sequence) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            return low;
-        }
-
-        private long sequenceAt(int at) {
-            return entries.get(first + at * ENTRY_WORDS + SEQUENCE);
-        }
     }
 
     private void drop(long queue, int length) {

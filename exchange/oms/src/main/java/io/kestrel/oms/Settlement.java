@@ -1,13 +1,15 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.FlatResult;
-import io.kestrel.protocol.PaddedCopy;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Postings;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a matching group's results to this group's accounts: moves funds, reports, and emits trades. Each side of a
@@ -16,124 +18,108 @@ import io.kestrel.stream.Outbox;
  * <p>A result that contradicts this group's orders is counted, which is an alarm, and moves nothing. Stopping instead would stop every
  * replica for good, and an operator can cause one by placing an account in two groups.
  */
-final class Settlement implements Work {
+final class Settlement {
+    // Which of a result's orders is meant. Only a fill has a maker, and its own order is the taker.
+    private static final boolean OWN = false;
+    private static final boolean MAKER = true;
+
     private final Accounts accounts;
     private final Venue venue;
     private final Holdings holdings;
-    private final OpenOrders orders;
+    private final House house;
     private final Collateral collateral;
     private final Amends amends;
     private final SentRequests sent;
+    private final UncountedReduces uncounted;
+    private final Receipts receipts;
     private final Reporter reporter;
     private final Outbox trades;
+    private final ChangeWriter changes;
 
-    private final Effect countStray;
-    private final Effect creditHouse;
-    private final Effect onTakerFill;
-    private final Effect onMakerFill;
-
+    private final ResultReader results;
     private final OrderCursor order;
     private final Postings postings = new Postings();
     private final Trade trade = new Trade();
 
-    // For orders that have been dealt out.
-    private final PaddedCopy excerpt = new PaddedCopy();
-    private final ResultRun dealt;
-    private final ResultLookahead lookahead;
-    private int dealtGroup;
-
-    Settlement(int omsGroup, OmsState state, Reporter reporter, Outbox trades, ChangeWriter changes) {
+    Settlement(
+            int omsGroup, OmsState state, Receipts receipts, Reporter reporter, Outbox trades, ChangeWriter changes) {
+        results = new ResultReader(omsGroup, state);
         order = new OrderCursor(state);
         accounts = state.accounts;
         venue = state.venue;
         holdings = state.holdings;
-        orders = state.orders;
+        house = state.house;
         collateral = new Collateral(state);
         amends = state.amends;
         sent = state.sent;
+        uncounted = state.uncounted;
+        this.receipts = receipts;
         this.reporter = reporter;
-        this.trades = state.common(trades);
-        countStray = state.common((unused, none, zero) -> venue.count(Venue.STRAY_RESULTS));
-        creditHouse = state.common((asset, unused, units) -> state.house.credit(asset, units));
-        onTakerFill = state.common((settled, unused, zero) -> changes.onTakerFill(settled != 0));
-        onMakerFill = state.common((group, unused, resultId) -> changes.onMakerFill(group, resultId));
-        dealt = new ResultRun(omsGroup);
-        lookahead = new ResultLookahead(state);
+        this.trades = trades;
+        this.changes = changes;
     }
 
-    @Override
-    public void begin(Deal deal) {
-        excerpt.show(deal.entry);
-        dealtGroup = deal.matchingGroup;
+    void foresee(Excerpt excerpt) {
+        results.foresee(excerpt);
     }
 
-    @Override
-    public void prepare(Items items, int first, int count) {
-        dealt.decode(excerpt, items, first, count);
-        dealt.lines.clear();
-        lookahead.run(dealt);
+    /** The ID through which a matching group's results have been settled. */
+    long settledThrough(int group) {
+        return results.lastId(group);
     }
 
-    /** A balance's first overflow needs no row. Only a refund and a rebate together can bring a second in one step. */
-    @Override
-    public boolean isLocal(int at) {
-        int slot = dealt.slots[at];
-        FlatResult result = dealt.result(at);
-        if (holdings.overflowed() != 0 || !orders.hasSpareTotals(slot)) {
+    /** Results wait for the receipts before them, so that an answer always precedes its executions. */
+    NodeMessage.@Nullable Refusal onResults(int group, Excerpt excerpt, long timeMs) {
+        long lastSequence = results.open(group, excerpt);
+        if (lastSequence == ResultReader.BROKEN) {
+            return NodeMessage.Refusal.INCOMPLETE;
+        }
+        if (lastSequence > receipts.through(group)) {
+            return NodeMessage.Refusal.NOT_WANTED;
+        }
+        while (results.hasMore()) {
+            changes.beforeResults(group, timeMs);
+            apply(group, results.nextRun());
+        }
+        sent.advanceTo(group, lastSequence);
+        uncounted.onSettled(group, lastSequence);
+        results.advance(group, excerpt);
+        holdings.raiseVersion();
+        return null;
+    }
+
+    private void apply(int group, ResultRun run) {
+        for (int at = 0; at < run.count; at++) {
+            FlatResult result = results.next(run, at);
+            if (result.account == 0) {
+                venue.count(Venue.STRAY_RESULTS);
+            } else if (result.kind == FlatResult.FILL) {
+                onFill(result, group, results.currentId());
+            } else {
+                onOtherResult(result, group);
+            }
+        }
+    }
+
+    private void onFill(FlatResult fill, int group, long resultId) {
+        boolean holdsTaker = settle(fill, OWN, group, resultId);
+        if (holdsTaker) {
+            emitTrade(group, resultId, fill);
+        }
+        if (settle(fill, MAKER, group, resultId) && !holdsTaker && venue.hasRules3()) {
+            changes.onMakerFill(group, resultId);
+        }
+    }
+
+    /** Returns whether this side of the fill has been settled here. */
+    private boolean settle(FlatResult fill, boolean maker, int group, long resultId) {
+        if (!results.hasAccount(maker)) {
+            if (!results.hasAccount(!maker)) {
+                countIfPlaced(maker ? fill.makerAccount : fill.account);
+            }
             return false;
         }
-        if (result.kind != FlatResult.FILL || slot == Pool.NONE) {
-            return true;
-        }
-        boolean buys = dealt.buys(at);
-        return holdings.find(slot, venue.assetReceived(result.instrument, buys)) != Pool.NONE
-                && (result.makerRate >= 0
-                        || !holdings.isNearOverflow(holdings.find(slot, venue.assetPaid(result.instrument, buys))));
-    }
-
-    @Override
-    public void apply(int at) {
-        apply(dealt, at, dealtGroup);
-    }
-
-    /** Applies a result to one of the orders that a run names. */
-    void apply(ResultRun run, int named, int group) {
-        FlatResult result = run.result(named);
-        boolean held = run.slots[named] != Pool.NONE;
-        if (held) {
-            order.account.moveTo(run.slots[named]);
-            order.moveToRequest(run.request(named), run.likelyPages[named]);
-        }
-        if (result.account == 0) {
-            if (!run.isMaker[named]) {
-                stray();
-            }
-        } else if (result.kind == FlatResult.FILL) {
-            onFill(result, run.isMaker[named], held, group, run.ids[run.resultOf[named]]);
-        } else if (held) {
-            onOtherResult(result, group, run.causes[run.resultOf[named]]);
-        } else {
-            countIfPlaced(result.account);
-        }
-    }
-
-    private void onFill(FlatResult fill, boolean maker, boolean held, int group, long resultId) {
-        if (!held && accounts.slot(maker ? fill.account : fill.makerAccount) == Pool.NONE) {
-            countIfPlaced(maker ? fill.makerAccount : fill.account);
-        }
-        boolean settled = held && settle(fill, maker, group, resultId);
-        if (!maker) {
-            onTakerFill.apply(settled ? 1 : 0, 0, 0);
-            if (settled) {
-                emitTrade(group, resultId, fill);
-            }
-        } else if (settled && venue.hasRules3()) {
-            onMakerFill.apply(group, 0, resultId);
-        }
-    }
-
-    /** Returns whether this side of the fill has been settled. */
-    private boolean settle(FlatResult fill, boolean maker, int group, long resultId) {
+        results.find(fill, maker, order);
         boolean buys = (fill.takerBuys != 0) != maker;
         long betterBy = buys ? order.price() - fill.price : fill.price - order.price();
         if (!covers(fill)
@@ -141,7 +127,7 @@ final class Settlement implements Work {
                 || !postings.setToFill(venue, fill.instrument, buys, fill.price, fill.quantity)
                 || (order.paysCash() ? fill.price * fill.quantity > order.cash() : betterBy < 0)
                 || ((fill.makerRate | fill.takerRate) != 0 && !chargeFees(fill, maker))) {
-            stray();
+            venue.count(Venue.STRAY_RESULTS);
             return false;
         }
         long freed = 0;
@@ -155,7 +141,7 @@ final class Settlement implements Work {
             order.account.post(postings.asset(posting), postings.units(posting));
         }
         if (postings.houseUnits() != 0) {
-            creditHouse.apply(postings.houseAsset(), 0, postings.houseUnits());
+            house.credit(postings.houseAsset(), postings.houseUnits());
         }
         order.countFill(fill.quantity, betterBy * fill.quantity);
         reporter.filled(order, fill, maker, postings, group, resultId);
@@ -172,24 +158,25 @@ final class Settlement implements Work {
         return FeeRates.areValid(fill.makerRate, fill.takerRate);
     }
 
-    /** Before the fifth rules, the cause has not been looked up. */
-    private void onOtherResult(FlatResult result, int group, long cause) {
+    private void onOtherResult(FlatResult result, int group) {
+        if (!results.hasAccount(OWN)) {
+            countIfPlaced(result.account);
+            return;
+        }
+        results.find(result, OWN, order);
         boolean closes = result.quantity == order.open();
         if (result.kind == FlatResult.MISSED) {
             onMissed(result);
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(result);
         } else if (covers(result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
-            reporter.released(
-                    order,
-                    result,
-                    venue.hasRules5() ? cause : result.indirect ? 0 : sent.advanceTo(group, result.sequence));
+            reporter.released(order, result, result.indirect ? 0 : sent.advanceTo(group, result.sequence));
             release(result.quantity);
             if (!closes) {
                 order.onReduced();
             }
         } else {
-            stray();
+            venue.count(Venue.STRAY_RESULTS);
         }
     }
 
@@ -212,7 +199,7 @@ final class Settlement implements Work {
                 || result.price != amends.price(amend)
                 || result.open < 1
                 || result.open > mayBeOpen) {
-            stray();
+            venue.count(Venue.STRAY_RESULTS);
             return;
         }
         long cause = amends.request(amend);
@@ -234,12 +221,8 @@ final class Settlement implements Work {
     /** A result is for an account that this group has never used. That is in order only if it is another group's. */
     private void countIfPlaced(int accountId) {
         if (venue.hasRules2() && accounts.isPlaced(accountId)) {
-            stray();
+            venue.count(Venue.STRAY_RESULTS);
         }
-    }
-
-    private void stray() {
-        countStray.apply(0, 0, 0);
     }
 
     private boolean covers(FlatResult result) {

@@ -3,7 +3,6 @@ package io.kestrel.oms;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.platform.Crew;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,7 +47,6 @@ final class TestOms {
     int pauses;
 
     private Map<String, TestStream> streams = new TreeMap<>();
-    private Crew crew = Crew.seeded(new SplittableRandom(1), Crew.MOST_THREADS);
     private long reportsRead;
     private @Nullable Snapshot snapshot;
 
@@ -71,17 +68,6 @@ final class TestOms {
     TestOms(int group) {
         this.group = group;
         machine = new OmsMachine(group, outboxes(streams));
-        machine.employ(crew);
-    }
-
-    /** In place of a number of threads that changes at random. */
-    void employ(Crew other) {
-        crew = other;
-        machine.employ(crew);
-    }
-
-    Set<String> streamNames() {
-        return streams.keySet();
     }
 
     static Outboxes outboxes(Map<String, TestStream> streams) {
@@ -263,7 +249,6 @@ final class TestOms {
             throw new UncheckedIOException(e);
         }
         replayForeseeing(from.laterInput, restored);
-        restored.employ(crew);
         assertThat(restored.digest()).isEqualTo(machine.digest());
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
         from.streams.forEach((name, stream) ->
@@ -272,7 +257,7 @@ final class TestOms {
         streams = from.streams;
     }
 
-    /** The first machine foresaw nothing, and shared its work. This one works alone. It is shown most inputs, up to four early, and some at the wrong time. */
+    /** The first machine foresaw nothing. This one is shown most inputs, up to four early, and some at the wrong time. */
     private void replayForeseeing(List<Input<?>> inputs, OmsMachine to) {
         SplittableRandom random = new SplittableRandom(inputs.size());
         int shown = 0;

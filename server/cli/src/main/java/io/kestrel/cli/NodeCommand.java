@@ -6,7 +6,6 @@ import io.kestrel.operations.Jvm;
 import io.kestrel.operations.Ports;
 import io.kestrel.operations.recovery.GenerationRecord;
 import io.kestrel.platform.Collector;
-import io.kestrel.platform.real.CrewThreads;
 import io.kestrel.platform.real.Urgency;
 import io.kestrel.protocol.Streams;
 import java.io.Closeable;
@@ -46,7 +45,6 @@ final class NodeCommand extends ClusterCommand {
             NodeStart start = NodeStart.of(cluster, node);
             if (start.hasSpareCores()) {
                 Urgency.enable();
-                CrewThreads.allow(start.applyingThreads());
             }
             switch (node.group()) {
                 case NodeConfig.GATEWAY -> GatewayProcess.run(start);

@@ -53,11 +53,6 @@ record NodeStart(
         return new NodeStart(cluster, node, loop, key, watch, probes, new Warming(cluster, node, loop::log));
     }
 
-    /** Beyond four, dealing and merging are most of the time. */
-    int applyingThreads() {
-        return Math.min(4, Host.local().cores() / 2);
-    }
-
     boolean hasSpareCores() {
         return Host.local().cores() >= Math.max(4, 2 * config().nodesBeside(node));
     }

@@ -16,7 +16,6 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
-import io.kestrel.platform.real.CrewThreads;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
@@ -218,7 +217,6 @@ final class PracticeVenue implements Closeable {
         EventLoop made =
                 EventLoop.server(name, keys, Tls.NONE, event -> {}, cause -> failure.compareAndSet(null, cause));
         own(made::close);
-        CrewThreads.practiseOn(made);
         return made;
     }
 

@@ -1,7 +1,6 @@
 package io.kestrel.platform.real;
 
 import io.kestrel.platform.ComputeWorker;
-import io.kestrel.platform.Crew;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,13 +15,11 @@ final class ComputeLane implements ComputeWorker {
     private final EventLoop loop;
     private final Thread thread;
     private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
-    private final CrewThreads crew;
     private long started;
     private volatile long ended;
 
     ComputeLane(String name, EventLoop loop) {
         this.loop = loop;
-        crew = new CrewThreads(name);
         thread = new Thread(() -> loop.guard(this::work), name);
         thread.setDaemon(true);
         thread.start();
@@ -61,25 +58,11 @@ final class ComputeLane implements ComputeWorker {
 
     @Override
     public long handOffNs() {
-        return LEND && crew.isAtWork() ? 0 : HAND_OFF_NS;
-    }
-
-    private static final boolean LEND = !Boolean.getBoolean("crew.keep");
-
-    @Override
-    public Crew crew() {
-        return loop.shared(CrewThreads.Practice.class, () -> new CrewThreads.Practice(false))
-                .crewInPlaceOf(crew);
-    }
-
-    @Override
-    public void onSpent(long ns) {
-        crew.onApplied(ns);
+        return HAND_OFF_NS;
     }
 
     /** Lets the thread end, once its loop has. */
     void finish() {
-        crew.close();
         LockSupport.unpark(thread);
     }
 

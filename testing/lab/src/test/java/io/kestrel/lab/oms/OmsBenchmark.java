@@ -8,10 +8,8 @@ import io.kestrel.lab.oms.RecordedLog.Pass;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.ComputeWorker;
-import io.kestrel.platform.Crew;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.real.CrewThreads;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Buffers;
 import io.kestrel.stream.Host;
@@ -24,8 +22,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
@@ -36,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * buffers, with no disk or socket. Each phase's log is made first, and then applied. {@code oms/bench} runs it.
  */
 final class OmsBenchmark {
-    private static final int ACCOUNTS = Integer.getInteger("accounts", 40_000);
+    private static final int ACCOUNTS = 40_000;
     private static final int INSTRUMENTS = 600;
     private static final int MILLION = 1_000_000;
     private static final int WARM_UP_MILLIONS = 4;
@@ -51,7 +47,6 @@ final class OmsBenchmark {
     private final Host host;
     private final ByteBuffer chunk = ByteBuffer.allocate(128 << 10);
     private final long[] otherMemory = new long[64 * EVICTED_WORDS];
-    private int threads = 1;
     private int evictions;
     private long index;
     private @Nullable Image image;
@@ -60,49 +55,11 @@ final class OmsBenchmark {
         Tuning tuning = Tuning.DEFAULT;
         buffers = new Buffers(
                 idle(Platform.class), idle(Disk.class), "", tuning.streamSegmentBytes(), tuning.ringBytes());
-        host = new Host(new Helped(), buffers, outboxes -> new OmsMachine(1, outboxes), applied -> {
+        host = new Host(idle(ComputeWorker.class), buffers, outboxes -> new OmsMachine(1, outboxes), applied -> {
             if (applied.refusal() != null) {
                 throw new IllegalStateException("entry " + applied.index() + " was refused: " + applied.refusal());
             }
         });
-    }
-
-    /** Always offers the threads that the phase asks for. */
-    private final class Helped implements ComputeWorker, Crew {
-        private final Crew real = new CrewThreads("bench", Crew.MOST_THREADS);
-
-        @Override
-        public Crew crew() {
-            return this;
-        }
-
-        @Override
-        public int threadsFor(int messages) {
-            return threads;
-        }
-
-        @Override
-        public void run(int parts, Crew.Job job) {
-            real.run(parts, job);
-        }
-
-        @Override
-        public boolean isIdle() {
-            return true;
-        }
-
-        @Override
-        public void await() {}
-
-        @Override
-        public long handOffNs() {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
-        public <T> void call(Callable<T> job, Consumer<T> done) {
-            throw new UnsupportedOperationException();
-        }
     }
 
     /** Arguments: the workload, millions of orders that rest first, millions of requests a phase, and the phases. */
@@ -119,9 +76,7 @@ final class OmsBenchmark {
         }
         bench.run("warm-up", WARM_UP_MILLIONS * MILLION, log.nextOnTape(WARM_UP_MILLIONS * MILLION, USUAL_BATCH));
         for (int at = 3; at < args.length; at++) {
-            String[] sizeAndThreads = args[at].split("x", 2);
-            int batchSize = Integer.parseInt(sizeAndThreads[0].replaceAll("\\D", ""));
-            bench.threads = sizeAndThreads.length == 1 ? 1 : Integer.parseInt(sizeAndThreads[1]);
+            int batchSize = Integer.parseInt(args[at].replaceAll("\\D", ""));
             bench.run(args[at], millions * MILLION, log.nextOnTape(millions * MILLION, batchSize));
         }
         // Half a second of the exchange's load.
@@ -144,9 +99,9 @@ final class OmsBenchmark {
     private void run(String phase, int requests, List<Entry> entries) {
         Map<Pass, Histogram> passNs = new EnumMap<>(Pass.class);
         Stream.of(Pass.values()).forEach(pass -> passNs.put(pass, new Histogram(3)));
-        var counters = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long foreseeingNs = 0;
-        long allocated = -counters.getCurrentThreadAllocatedBytes();
+        long allocated = -threads.getCurrentThreadAllocatedBytes();
         for (Entry entry : entries) {
             if (phase.startsWith(COLD)) {
                 evictCaches();
@@ -162,7 +117,7 @@ final class OmsBenchmark {
             }
             requireNonNull(passNs.get(entry.pass())).recordValue(timedApply(entry.command()));
         }
-        allocated += counters.getCurrentThreadAllocatedBytes();
+        allocated += threads.getCurrentThreadAllocatedBytes();
         OmsMachine oms = (OmsMachine) host.machine();
         if (oms.strayResults() != 0 || oms.awaitingReceipt(1) != 0) {
             throw new IllegalStateException("the machine and the matcher disagree");
@@ -183,12 +138,11 @@ final class OmsBenchmark {
         }
         System.out.printf(
                 Locale.ROOT,
-                "%s: %.0f ns a request%s; %d beforehand; %d items left to the merge so far, %d open, %d bytes allocated a request, digest %x%n",
+                "%s: %.0f ns a request%s; %d beforehand; %d open, %d bytes allocated a request, digest %x%n",
                 phase,
                 allNs / requests,
                 passes,
                 foreseeingNs / requests,
-                oms.leftItems(),
                 oms.openOrders(),
                 allocated / requests,
                 host.digest());

@@ -1,10 +1,8 @@
 package io.kestrel.simulator.world;
 
 import io.kestrel.platform.ComputeWorker;
-import io.kestrel.platform.Crew;
 import io.kestrel.platform.DutyCycle;
 import java.util.ArrayDeque;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -67,12 +65,6 @@ final class SimComputeWorker implements ComputeWorker {
     @Override
     public long handOffNs() {
         return process.host().stepNs() > 0 || process.random().nextDouble() < handOffChance ? 0 : Long.MAX_VALUE;
-    }
-
-    /** Its choices have a seed of their own, so they change nothing else in the world. */
-    @Override
-    public Crew crew() {
-        return Crew.seeded(new SplittableRandom(world.nowNs()), Crew.MOST_THREADS);
     }
 
     private void step() {
