@@ -96,8 +96,7 @@ million `steady` requests a second at a p99 of 8 to 12 ms, and at most 1.5 to 1.
 | Encoding and buffers on a thread of their own | Not built. It could take 15% at most, before the same cost of crossing cores |
 | Partitions by account, fanning out inside a stretch | Not built. Three whole machines side by side each took 350 to 550 ns, as one alone does, so memory is no limit, and three partitions could pass 3 million |
 
-Partitions are the only option with room. They need free lists, indexes and snapshot backlogs of their own, which is a new
-layout with a migration of every open order. Capacities need no quotas if a stretch fans out only while all of it is sure to fit.
+Partitions seemed the only option with room. They were [built later, and gained too little](partitions.md).
 
 One account is paced to 14,000 requests a second after 4.2 million. At 3 million a second over 1,000 accounts, the busiest sends
 70,000 a second and is slowed after 73 s. With 90% on one instrument it sends 115,000, and is slowed after 41 s. Such a run needs

@@ -1,14 +1,12 @@
 # The layout of rules 5
 
-Two pieces of work change the same tables: applying one log on several threads, and fees with further kinds of order. This is the one
-layout for both. The sections from "An order" on are built, with the departures in [fees](fees.md) and [markets](markets-and-order-types.md). Whoever first needs a field adds it at the place given here, and whoever departs from this page changes it.
+This is the layout for fees and further kinds of order. It leaves room for applying one log on several threads. Whoever first needs a field adds it at the
+place given here, and whoever departs from this page changes it.
 
-- Each machine has **8 partitions**: order management by account, and matching by instrument.
-- **Partitions change no decision and no byte of output.** There are no quotas. So rules, the reference matcher and the models are written as for one thread.
 - **An order stays 32 bytes** in both machines. One with an expiry, a stop or no price has an extra row.
 - **A request keeps its bytes.** New fields go in a prefix.
 
-The two meet in one rule: while it applies a request or a result, a rule writes only its own account's or instrument's rows, and its output.
+One rule keeps partitions possible: while it applies a request or a result, a rule writes only its own account's or instrument's rows, and its output.
 It may read settings. Anything else is a barrier.
 
 ## Measurements
@@ -33,63 +31,9 @@ they repeat each entry's fixed work, which partitions would not, and leave out t
 
 ## Partitions
 
-The partition of an account or an instrument is `(id * 0x9E3779B9) >>> 29`, in 32 bits. That needs no look-up. `id % 8` would not do, since
-IDs are already dealt to groups by a stride. Any number of threads, from 1 to 8, share the partitions.
-
-| Partitions | Cost on one thread, by the medians above: order management, matching | The fullest one's part of 600 instruments under Zipf's law, computed | Verdict |
-| --- | --- | --- | --- |
-| 4 | 5%, not measured | 33% | 3 million requests of `quoting`, at 1 us, would keep all four threads 75% busy |
-| **8** | 15%, 5% | 23% | Chosen |
-| 16 | 46%, 15% | 18% | The busiest instrument alone has 14% |
-
-### Whose state is whose
-
-| | Order management | Matching |
-| --- | --- | --- |
-| **A partition's**, with its own free lists, indexes, digests and snapshot backlog | The rows of `Accounts` and `Sessions`; `Holdings`, `ComingHoldings`, `OpenOrders`, `OrderPages`, `PageGaps`, `Amends`, `ResendWindows`, the parts that a mass cancel awaits; fees earned | `Queues` with all that it holds, `OrderIndex`, `Owners`, `FillOrKill`, a book's watch; fee classes, stops, expiries, a book's last price, band and auction |
-| **Settings**, written only at a barrier | `Venue`, `Assets`, `Capacities`, ranges, the two directories of accounts, `Treasury` with the supply cap, `Notebooks`, `Revocations`, `AuditTrail`, `TradingStates`; fee schedules; all else | `RuleBook`, `BookStates`, `Pull`, awaited watches; the widths of bands |
-| **The merge's** | Outboxes and their IDs, the queues of `SentRequests`, `ChangeWriter`, the places in input streams, `UncountedReduces`, the leases' clock, `Holdings.version`, the counts of stray results and skipped items | Outboxes and their IDs, the last sequence, `Addresser`, receipts, `Silences`, a book change's result ID, the notices of barred orders |
-
-### A stretch
-
-A stretch is some entries that are applied together. Replicas cut stretches differently, so **no write may depend on where one ends**: the digest counts every write.
-
-1. **Deal.** One thread gives each item its position in the stretch and its partition. A fill is two items, the taker's first. It reads
-   `SentRequests` for each receipt's account and each result's cause, and writes no state. So a stretch ends before a receipt for a request of the same stretch.
-   It also works out, for each entry, what rules read of the merge's state: the last answered place, which a resend needs, and whether `UncountedReduces` still waits.
-2. **Apply.** Each partition takes its items in order, and keeps its output by position. A request's window gets its hash, and its refusal or `PENDING`.
-3. **Merge.** One thread copies the output by position, and makes the writes of the table's last row. It marks a maker's fill whose taker was not settled here.
-4. **Answer.** Each partition writes every request's answer again, in order, now with its place in the orders stream.
-
-One thread makes the same writes. Matching tidies its tables after each batch, so the log must fix the batches: a batch is a partition's next 256 requests
-of one block, or fewer before a directive. Order management's runs write nothing, and may span entries, which can win back the 15%.
-
-**A barrier** is applied alone, after all before it is merged, and may touch everything. These are barriers: every call, a transfer and a bust among them;
-an item that is no request; a mass cancel of all instruments; a lease's end; a notice; a directive; a pull; the expiry of orders; the start of rules, an era or a generation.
-Queries and snapshots begin between stretches. A key can cause some barriers at will, so test that it cannot slow the others by them.
-
-**Shared counts** are those of open orders, holdings, pending amends, and requests that wait for each matching group. The first three are sums over
-the partitions, and are not stored. Each partition notes its changes to all four by position. A test of a count is tried at the least and the most that it could be
-in this stretch. If the verdicts differ, the partition waits until the others have passed its position, and adds up their notes. The earliest waiter can always go on.
-
-| Option | Verdict |
-| --- | --- |
-| An eighth of each capacity for each partition | One account could have only an eighth of today's share, and every model would need to know of partitions |
-| Fan out only while the whole stretch is sure to fit | One account at its share would put everybody on one thread |
-| **Bounds, and the exact count when they disagree** | Chosen |
-
-### Moving the existing state
-
-The old tables are one more partition, run by the same classes. While any account or book is left there, one thread applies the log.
-
-- An account's slot becomes `(partition + 1) << 24 | row`, so an old slot names the old tables as it stands. One directory goes from ID to slot, as today.
-  The other goes from **serial** to slot. A serial is the order of first use, and so equals the old slot. `Notebooks` and `Leases` keep serials, and old entries of `SentRequests` are read as serials.
-- From the start of rules 5, a walk that writes output goes by serial, or by instrument in matching. New accounts and books go straight to their partitions.
-- After each entry, whole accounts move by rising serial until 500 rows have moved. Whole books move by rising instrument, keeping each side's priority and each owner's order of age.
-  A large one pauses the entry, as a sweep does. An idle leader logs ticks. The position is replicated state.
-- The last move empties the old arrays. Until then the state is held twice, so moving waits, with an alarm, while the log's figures for memory say that it would not fit.
-
-Entering an order took 0.57 to 0.66 us above. So we estimate 0.3 ms an entry, and 40,000 entries for 20 million orders. Moving all within the first entry would stop trading for 12 s.
+Rules 5 have none. They were [built for order management and taken out again](partitions.md), in a way that needs no tables of their own and moves no state. All that they
+would add to the layout is a list of free orders, totals, pages and amends for each partition. They would also change two rules: an answer would enter its resend
+window with the receipt, and a result's cause would be looked up without a write. Once rules 5 are released, that needs rules 6.
 
 ## An order
 
@@ -115,7 +59,7 @@ An order here needs no fee class, since each fill brings its rates. Its size in 
 | Matching | Holds |
 | --- | --- |
 | `Orders.SIDE`, bits 0 to 21 | The side, as today, with room for two books for each instrument |
-| Bits 22 to 28 | The fee class; 0 is no fee. It is a row of the partition's table of maker's rate, taker's rate and resting orders. A new pair of rates takes the lowest row with no orders. If all 127 are taken, the order gets an extra row |
+| Bits 22 to 28 | The fee class; 0 is no fee. It is a row of a table of maker's rate, taker's rate and resting orders. A new pair of rates takes the lowest row with no orders. If all 127 are taken, the order gets an extra row |
 | Bit 29 | It has an extra row. `QUANTITY` is minus that row, as for a wide order, in a pool of 8 words |
 | The extra row | The request; the open lots; the expiry; the sequence; the two rates; the order and its place in the heap of expiries; a stop's limit price or cash; a stop's head and options |
 
@@ -127,8 +71,7 @@ Orders expire before the first entry whose time has reached theirs: by order-man
 
 A rate counts millionths. The request to matching carries rates and not a class, so that groups need not agree on any table.
 The taker's side posts its fee less the maker's rebate to the house, and the maker's side its fee if that is positive. So no posting to the house is negative,
-whichever group holds the maker. Each partition adds these up by asset, in a table that is reserved when the asset is defined. Each group has a house account.
-A transfer from it first collects the sums, and queries and openings count them in. The arithmetic belongs in `Postings`.
+whichever group holds the maker. Each group has a house account, which fills only add to. The arithmetic belongs in `Postings`.
 
 ## On the wire
 
