@@ -1,7 +1,7 @@
 # Partitions under one log
 
 **Built, correct, and not kept.** On four threads order management was between a tenth slower and a fifth quicker than on one, and in a cluster no
-quicker. The code is COMMIT, which the next commit reverts. Its `docs/partitions.md` describes it.
+quicker. The code is a2b578bd, which the next commit reverts. Its `docs/partitions.md` describes it.
 
 ## The problem
 
@@ -65,7 +65,9 @@ A profile of the first thread of four, on a crowded machine where one thread alo
 2. **Every entry waits for its slowest part.** A part is 30 to 50 us. The others' take a third longer than the first thread's, since their input and output [change cores](peak-roofline.md#what-the-hardware-gives).
 3. **In a cluster the threads do not each get a core.** They were queued for one three fifths as long as they ran, although five cores were idle. We suspect that Linux puts a woken thread beside its waker, where polling keeps it.
 
-| What was tried on the serial part, on that crowded machine | Gain, ns a request |
+These gains are rough: each is from two profiles, between which the machine's load also changed.
+
+| What was tried on the serial part | Gain, ns a request |
 | --- | --- |
 | Fetching another thread's output and the index's lines in one go, and taking lines back before writing them | The merge went from 165 to 100 |
 | Reading a request or a result only as far as its account | About 35 |

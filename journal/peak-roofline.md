@@ -1,7 +1,7 @@
 # The roofline of the top rate
 
 The aim is 2 and then 3 million orders a second on one group of each kind, at 7 us of processor time an order. That leaves any one thread 500
-and then 333 ns an order. **Order management's applying thread takes 500 to 600, and is the first to be full.** Matching's is next, at about 300.
+and then 333 ns an order. **Order management's applying thread takes 500 to 600, and is the first to be full.** Matching's is next, at about 260.
 The machine is a 32-core AMD EPYC virtual machine, and the load is `steady` over 1,000 connections: 0.57 results and 0.04 trades for each request.
 
 ## What the hardware gives
