@@ -55,14 +55,15 @@ An answer and its execution can share a send only if one entry's sync has both. 
 | Gateways' cores | 7.47, 7.41 | 7.96, 8.04 | 8.53, 8.62 |
 | A trade's p50 / p99 | 14.6 / 32, 13.1 / 32 | 16.0 / 41, 10.6 / 49 | 8.0 / 22, 7.9 / 27 |
 
-Most seem to share a send already, since reports gather while a link waits to be written. That is too little to make answers wait for the bus, so receipts are not held.
+At this load most seem to share a send already, since reports gather while a link waits to be written. That is too little to make answers wait for the bus, so receipts are not held.
 
 ## What is left in a gateway
 
 Three quarters of its samples are in the kernel, where the profile is flat. This kernel allows io_uring, but [the test in C](gateway-writes.md#the-roofline) bounds its gain at a tenth, and Netty's transport for it was not tried.
 
 An allocation profile at 40,000/s found nothing that is made for each order. The 0.5 MB/s are messages from order management, which are decoded by reflection. The collector's refinement
-threads were busy all the same, because each lent write stored a reference in its long-lived socket. That is now a flag. A link's frame reader became part of the link, which saves a cache miss that
-was 1% of the samples.
+threads were busy all the same, because each lent write stored a reference in its long-lived socket. That is now a flag, and those threads fell from 2% of a core to under 0.8% at that rate. A link's frame reader became part of the link, which saves a cache miss that
+was 1% of the samples. Neither was timed on an idle machine.
 
-With TLS, one run with four loops on a bad host (115 s withheld) said nothing about gateways: the generator fell 5 s behind.
+With TLS, sealing and opening records are 24% of a loop's samples at 40,000/s over 5,000 connections, over half of it inside BoringSSL and probably first touches of each connection's state. So a gateway costs about a third more,
+which two loops do not have to spare at the main load. The one run at that load, with four loops on a bad host (115 s withheld), said nothing about gateways: the generator fell 5 s behind.

@@ -4,14 +4,17 @@ import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Position;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +81,39 @@ public class SecondFollowerTest {
             assertThat(seat.disconnects).isEmpty();
         }
         assertThat(alice.disconnects).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void followersWhoseStreamsDifferEndTheSessions(int follower) {
+        Seat alice = settled();
+        Host wrong = follower(follower);
+        boolean[] altered = {false};
+        floor.world.trace().onReceive((link, frame) -> {
+            if (!altered[0]
+                    && link.local().equals(floor.gatewayHost)
+                    && link.remote().equals(wrong)
+                    && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Picked picked
+                    && picked.excerpt().messages().capacity() > 0) {
+                altered[0] = true;
+                DirectBuffer other = NodeMessage.CODEC.encode(withOtherChecksum(picked));
+                other.getBytes(0, frame.byteArray(), 0, frame.capacity());
+            }
+        });
+        trade(alice, 1);
+        floor.world.runFor(3 * World.SECONDS);
+        trade(alice, 1);
+
+        assertThat(alice.disconnects).first().asString().contains("two members' reports differ");
+        assertThat(alice.answers).hasSize(12).containsOnly(Outcome.ACCEPTED);
+    }
+
+    private static NodeMessage withOtherChecksum(NodeMessage.Picked picked) {
+        Excerpt sent = picked.excerpt();
+        Position last = new Position(sent.last().id(), sent.last().checksum() ^ 1);
+        return new NodeMessage.Picked(
+                picked.subscription(),
+                new Excerpt(sent.after(), last, sent.lastPickedId(), sent.checksum(), sent.messages()));
     }
 
     @Test
