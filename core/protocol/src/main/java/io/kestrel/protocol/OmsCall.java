@@ -86,6 +86,16 @@ public sealed interface OmsCall {
         }
     }
 
+    /** From a gateway: the saves of many sessions, each judged by itself. Answered with {@link OmsReply.SavesStored}. */
+    @Tag(170)
+    record StoreSaves(List<Save> saves) implements OmsCall {
+        /** The version of the rules that it needs. */
+        public static final int RULES = 5;
+    }
+
+    /** Means what a {@link StoreNotes} does. */
+    record Save(int account, long token, List<Note> notes, long number) {}
+
     /**
      * From a node: the memory that the capacities are to fit. A zero stands for what is not known.
      *

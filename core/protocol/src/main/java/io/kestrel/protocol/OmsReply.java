@@ -198,6 +198,10 @@ public sealed interface OmsReply {
     @Tag(20)
     record NotesStored(long freeBytes, long capacityBytes) implements OmsReply {}
 
+    /** {@code errors} has an item for each save: why nothing of it was stored, or empty. */
+    @Tag(170)
+    record SavesStored(List<String> errors, NotesStored room) implements OmsReply {}
+
     /** Where the group's changes and trades end. They hold a {@link Change.Closed} of the present second. */
     @Tag(60)
     record DaysClosed(long changeId, long tradeId) implements OmsReply {}

@@ -3,9 +3,11 @@ package io.kestrel.oms;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Who may make which call, and the limits that keep a call out of the log. None depends on the state. */
@@ -44,8 +46,9 @@ final class CallRules {
         if (caller.scope() != Scope.NODE) {
             return call.getClass().getSimpleName() + " needs a node's key";
         }
-        if (call instanceof OmsCall.StoreNotes store
-                && store.notes().stream().anyMatch(note -> note.value().capacity() > MAX_NOTE_BYTES)) {
+        if ((call instanceof OmsCall.StoreNotes store && hasLongNote(store.notes()))
+                || (call instanceof OmsCall.StoreSaves all
+                        && all.saves().stream().anyMatch(save -> hasLongNote(save.notes())))) {
             return "a note has at most " + MAX_NOTE_BYTES + " bytes";
         }
         if (call instanceof OmsCall.SetPressure set
@@ -57,6 +60,15 @@ final class CallRules {
             return "an amount of memory is negative";
         }
         return "";
+    }
+
+    private static boolean hasLongNote(List<Note> notes) {
+        for (Note note : notes) {
+            if (note.value().capacity() > MAX_NOTE_BYTES) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A copy of a setting that has no condition cannot be told from a new one, and would undo what was set in between. */

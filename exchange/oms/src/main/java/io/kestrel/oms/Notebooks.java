@@ -2,12 +2,15 @@ package io.kestrel.oms;
 
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Note;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -84,12 +87,7 @@ final class Notebooks {
         if (numbered && save <= lastSaves.get(lastSaves.find(slot, 0), 0)) {
             return "";
         }
-        if (changes.stream()
-                        .mapToLong(Note::key)
-                        .filter(key -> key != 0)
-                        .distinct()
-                        .count()
-                != changes.size()) {
+        if (!haveOwnKeys(changes)) {
             return "the keys of notes must differ, and not be zero";
         }
         long growth = 0;
@@ -117,6 +115,29 @@ final class Notebooks {
             }
         }
         return "";
+    }
+
+    OmsReply.SavesStored storeEach(List<OmsCall.Save> saves) {
+        List<String> errors = new ArrayList<>(saves.size());
+        for (OmsCall.Save save : saves) {
+            errors.add(store(save.account(), save.token(), save.number(), save.notes()));
+        }
+        return new OmsReply.SavesStored(errors, room());
+    }
+
+    private static boolean haveOwnKeys(List<Note> changes) {
+        long[] keys = new long[changes.size() + 1];
+        for (int i = 0; i < changes.size(); i++) {
+            keys[i] = changes.get(i).key();
+        }
+        // The last one stands for the key that no note may have.
+        Arrays.sort(keys);
+        for (int i = 1; i < keys.length; i++) {
+            if (keys[i] == keys[i - 1]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Gateways keep each session to a share of what is free, since only they know which notes can go. */
@@ -174,18 +195,28 @@ final class Notebooks {
         notes.set(row, OLDER, newest);
         books.set(book, NEWEST, row);
         notes.set(row, LENGTH, value.capacity());
-        ByteBuffer padded = padded(value.capacity());
-        value.getBytes(0, padded, 0, value.capacity());
         int next = Pool.NONE;
-        for (int at = padded.capacity() - CHUNK_BYTES; at >= 0; at -= CHUNK_BYTES) {
+        for (int at = (value.capacity() - 1) / CHUNK_BYTES * CHUNK_BYTES; at >= 0; at -= CHUNK_BYTES) {
             int chunk = chunks.allocate();
             chunks.set(chunk, 0, next);
             for (int word = 1; word < CHUNK_WORDS; word++) {
-                chunks.set(chunk, word, padded.getLong(at + (word - 1) * Long.BYTES));
+                chunks.set(chunk, word, wordAt(value, at + (word - 1) * Long.BYTES));
             }
             next = chunk;
         }
         notes.set(row, FIRST_CHUNK, next);
+    }
+
+    /** Zeros follow the value's end. */
+    private static long wordAt(DirectBuffer value, int at) {
+        if (at + Long.BYTES <= value.capacity()) {
+            return value.getLong(at, ByteOrder.BIG_ENDIAN);
+        }
+        long word = 0;
+        for (int i = 0; at + i < value.capacity(); i++) {
+            word |= (value.getByte(at + i) & 0xFFL) << (Long.SIZE - Byte.SIZE * (i + 1));
+        }
+        return word;
     }
 
     private DirectBuffer read(int row) {

@@ -235,6 +235,9 @@ public final class OmsMachine implements Machine {
         if (call instanceof OmsCall.KeepConsumers && !state.venue.hasRules4()) {
             return "keeping consumers needs version 4 of the rules";
         }
+        if (call instanceof OmsCall.StoreSaves && !state.venue.hasRules5()) {
+            return "storing saves together needs version 5 of the rules";
+        }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
         }
@@ -261,6 +264,8 @@ public final class OmsMachine implements Machine {
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.notebooks.store(store.account(), store.token(), store.save(), store.notes());
             reply = error.isEmpty() ? state.notebooks.room() : new OmsReply.Failed(error);
+        } else if (call instanceof OmsCall.StoreSaves store) {
+            reply = state.notebooks.storeEach(store.saves());
         } else if (call instanceof OmsCall.SetMemory memory) {
             if (state.venue.hasRules2()) {
                 state.capacities.setMemory(memory.stateBytes(), memory.matchingOrders(), memory.matchingGroups());

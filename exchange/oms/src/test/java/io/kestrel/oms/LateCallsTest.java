@@ -163,6 +163,36 @@ class LateCallsTest {
         assertThat(old.command(TestOms.NODE, save)).isInstanceOf(OmsReply.Failed.class);
     }
 
+    @Test
+    void savesThatComeTogetherAreEachJudgedAlone() {
+        oms.submit(batch -> Submission.login(batch, 1, 1, 1, 7, 0));
+        oms.submit(batch -> Submission.login(batch, 2, 1, 1, 7, 0));
+        List<Note> twice = List.of(noteOf(1).get(0), noteOf(2).get(0));
+        OmsCall together = new OmsCall.StoreSaves(List.of(
+                new OmsCall.Save(2, 99, noteOf(3), 3),
+                new OmsCall.Save(1, 1, noteOf(4), 4),
+                new OmsCall.Save(2, 1, twice, 5)));
+
+        assertThat(((OmsReply.SavesStored) oms.command(TestOms.NODE, together)).errors())
+                .containsExactly("the session has ended", "", "the keys of notes must differ, and not be zero");
+        assertThat(notes()).isEqualTo(noteOf(4));
+        assertThat(oms.query(new OmsCall.GetNotes(2, 0), OmsReply.Notes.class).notes())
+                .isEmpty();
+
+        save(1, 9);
+        oms.command(TestOms.NODE, together);
+        assertThat(notes()).isEqualTo(noteOf(9));
+    }
+
+    @Test
+    void savesDoNotComeTogetherInALogThatAnOlderReleaseMayApply() {
+        TestOms old = Exchange.underRules(4, 1, 1, 3).groupOf(1);
+        OmsCall together = new OmsCall.StoreSaves(List.of(new OmsCall.Save(1, 1, noteOf(1), 1)));
+
+        assertThat(old.machine.vet(TestOms.NODE, false, OmsCall.CODEC.encode(together)))
+                .contains("needs version 5");
+    }
+
     private void save(long token, int number) {
         assertThat(oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, token, noteOf(number), number)))
                 .isInstanceOf(OmsReply.NotesStored.class);

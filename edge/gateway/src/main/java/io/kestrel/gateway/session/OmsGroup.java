@@ -33,7 +33,7 @@ final class OmsGroup {
     private final Caller caller;
     private final ReportSource source;
     private final Lease lease;
-    private long saves;
+    private final Saves saves;
     private long ledNs;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
@@ -41,6 +41,7 @@ final class OmsGroup {
         List<Member> members = config.members(name);
         this.source = new ReportSource(platform, members, nodeKey, Streams.reports(number));
         this.caller = new Caller(platform, members, nodeKey);
+        this.saves = new Saves(this::send, caller::cancel, platform::nanoTime, platform::wakeBy);
         this.submitter = new Submitter(
                 platform,
                 members,
@@ -65,11 +66,12 @@ final class OmsGroup {
         lease.onLogOut(account, token);
     }
 
-    /** Returns a number for {@link #cancel}. A refused call is answered with {@link OmsReply.Failed}. Saves are numbered here. */
+    /** Returns a number for {@link #cancel}, which is negative for a save. A refused call is answered with {@link OmsReply.Failed}. */
     long call(OmsCall call, Consumer<OmsReply> answer) {
-        if (call instanceof OmsCall.StoreNotes store) {
-            call = new OmsCall.StoreNotes(store.account(), store.token(), store.notes(), ++saves);
-        }
+        return call instanceof OmsCall.StoreNotes store ? -saves.add(store, answer) : send(call, answer);
+    }
+
+    private long send(OmsCall call, Consumer<OmsReply> answer) {
         return caller.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), new Caller.Answer() {
             @Override
             public void onReply(DirectBuffer body) {
@@ -88,10 +90,15 @@ final class OmsGroup {
     }
 
     void cancel(long call) {
-        caller.cancel(call);
+        if (call < 0) {
+ saves.cancel(-call);
+ } else {
+ caller.cancel(call);
+ }
     }
 
     void poll(long nowNs) {
+        saves.poll(nowNs, submitter.clock.isCurrent());
         caller.poll(nowNs);
         feed.poll(nowNs);
         catchUp.poll(nowNs);
