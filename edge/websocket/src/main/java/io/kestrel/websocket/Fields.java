@@ -1,35 +1,49 @@
 package io.kestrel.websocket;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 
 /** A trader's message: one flat JSON object. Each field is taken once, so that a misspelt one is left over and noticed. */
 public final class Fields {
-    private static final JsonFactory JSON = new JsonFactory();
+    /** More than any type of message has. */
+    private static final int MOST_FIELDS = 24;
 
-    private final Map<String, Object> values = new HashMap<>();
+    private static final ThreadLocal<FlatParser> PARSERS = ThreadLocal.withInitial(FlatParser::new);
+    /** Stands among the values for one that is among the numbers. */
+    private static final Long NUMBER = 0L;
+
+    private final String[] names = new String[MOST_FIELDS];
+    private final Object[] values = new Object[MOST_FIELDS];
+    private final long[] numbers = new long[MOST_FIELDS];
+    private int count;
+    /** A bit for each field that has not been taken. */
+    private int left;
     /** Kept until the message's turn, so that those before it still take effect. */
     private String fault = "";
 
     public static Fields parse(String text) {
-        Fields fields = new Fields();
-        try (JsonParser parser = JSON.createParser(text)) {
-            fields.read(parser);
+        return new Fields().become(text);
+    }
+
+    /** Becomes another message, in the same memory. */
+    Fields become(String text) {
+        Arrays.fill(values, 0, count, NUMBER);
+        count = 0;
+        left = 0;
+        fault = "";
+        try {
+            PARSERS.get().parse(text, this);
         } catch (JsonProcessingException e) {
             // The parser's own words may quote the key.
-            fields.fault = "a message is not valid JSON, or has a number beyond 64 bits";
+            fault = "a message is not valid JSON, or has a number beyond 64 bits";
         } catch (IOException | MalformedException e) {
-            fields.fault = String.valueOf(e.getMessage());
+            fault = String.valueOf(e.getMessage());
         }
-        return fields;
+        return this;
     }
 
     public String type() {
@@ -40,19 +54,20 @@ public final class Fields {
     }
 
     public String peekSymbol() {
-        return values.get("symbol") instanceof String symbol ? symbol : "";
+        int place = placeOf("symbol");
+        return place >= 0 && values[place] instanceof String symbol ? symbol : "";
     }
 
     public boolean has(String name) {
-        return values.containsKey(name);
+        return placeOf(name) >= 0;
     }
 
     public String text(String name) {
-        return take(name, String.class, "a string");
+        return (String) values[take(name, String.class, "a string")];
     }
 
     public long number(String name, long least, long most) {
-        long value = take(name, Long.class, "a whole number");
+        long value = numbers[take(name, Long.class, "a whole number")];
         if (value < least || value > most) {
             throw new MalformedException("\"" + name + "\" must be from " + least + " to " + most + ", not " + value);
         }
@@ -64,7 +79,7 @@ public final class Fields {
     }
 
     public boolean flag(String name, boolean otherwise) {
-        return has(name) ? take(name, Boolean.class, "true or false") : otherwise;
+        return has(name) ? (Boolean) values[take(name, Boolean.class, "true or false")] : otherwise;
     }
 
     /** The index of the field's value among the choices. */
@@ -77,39 +92,51 @@ public final class Fields {
     }
 
     public void requireNoMore() {
-        if (!values.isEmpty()) {
-            throw new MalformedException("this type of message has no field " + new TreeSet<>(values.keySet()));
+        if (left != 0) {
+            TreeSet<String> unknown = new TreeSet<>();
+            for (int rest = left; rest != 0; rest &= rest - 1) {
+                unknown.add(names[Integer.numberOfTrailingZeros(rest)]);
+            }
+            throw new MalformedException("this type of message has no field " + unknown);
         }
     }
 
-    private <T> T take(String name, Class<T> type, String expected) {
-        Object value = values.remove(name);
-        if (!type.isInstance(value)) {
-            throw new MalformedException(
-                    "\"" + name + "\" must be " + expected + (value == null ? ", but is missing" : ""));
+    void add(String name, Object value) {
+        if (has(name)) {
+            throw new MalformedException("\"" + name + "\" is given twice");
         }
-        return type.cast(value);
+        if (count == MOST_FIELDS) {
+            throw new MalformedException("no type of message has over " + MOST_FIELDS + " fields");
+        }
+        names[count] = name;
+        values[count] = value;
+        left |= 1 << count++;
     }
 
-    private void read(JsonParser parser) throws IOException {
-        if (parser.nextToken() != JsonToken.START_OBJECT) {
-            throw new MalformedException("a message must be a JSON object");
-        }
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            Object value = switch (parser.nextToken()) {
-                case VALUE_STRING -> parser.getText();
-                case VALUE_NUMBER_INT -> parser.getLongValue();
-                case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-                default ->
-                    throw new MalformedException("\"" + name
-                            + "\" must be a string, a whole number, true or false; send decimals as strings");
-            };
-            if (values.put(name, value) != null) {
-                throw new MalformedException("\"" + name + "\" is given twice");
+    void addNumber(String name, long value) {
+        add(name, NUMBER);
+        numbers[count - 1] = value;
+    }
+
+    private int placeOf(String name) {
+        int hash = name.hashCode();
+        for (int rest = left; rest != 0; rest &= rest - 1) {
+            int place = Integer.numberOfTrailingZeros(rest);
+            if (names[place].hashCode() == hash && names[place].equals(name)) {
+                return place;
             }
         }
-        if (parser.nextToken() != null) {
-            throw new MalformedException("a message must be a single JSON object");
+        return -1;
+    }
+
+    /** Returns its place. */
+    private int take(String name, Class<?> type, String expected) {
+        int place = placeOf(name);
+        if (place < 0 || !type.isInstance(values[place])) {
+            throw new MalformedException(
+                    "\"" + name + "\" must be " + expected + (place < 0 ? ", but is missing" : ""));
         }
+        left &= ~(1 << place);
+        return place;
     }
 }

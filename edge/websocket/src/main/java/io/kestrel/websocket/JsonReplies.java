@@ -11,7 +11,6 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -36,8 +35,9 @@ record JsonReplies(Listings listings, boolean folds) {
         return counter(new JsonMessage("reports_lost"), "after_report", afterReport);
     }
 
-    JsonMessage report(Report report, long streamId) {
-        JsonMessage json = new JsonMessage(report.kind.name().toLowerCase(Locale.ROOT));
+    /** Writes over {@code json}. */
+    JsonMessage report(Report report, long streamId, JsonMessage json) {
+        json.restart(report.kind);
         if (report.kind.isNumbered()) {
             cursor(json, "report", report.number, streamId).putTime(report.timeMs);
         }
@@ -111,7 +111,7 @@ record JsonReplies(Listings listings, boolean folds) {
 
     private JsonMessage fill(JsonMessage json, Report report) {
         execution(json, report)
-                .put("fill_price", listings.of(report.instrument).price(report.price))
+                .put("fill_price", listings.of(report.instrument).priceStep(), report.price)
                 .put("maker", report.maker);
         if (report.fee != 0) {
             Asset asset = listings.asset(report.feeAsset);
@@ -133,7 +133,7 @@ record JsonReplies(Listings listings, boolean folds) {
                         report.open,
                         report.filled,
                         report.improvement));
-        return json.put("quantity", listings.of(report.instrument).quantity(report.quantity));
+        return json.put("quantity", listings.of(report.instrument).quantityStep(), report.quantity);
     }
 
     private JsonMessage orders(JsonMessage json, List<OmsReply.Order> orders) {
@@ -145,9 +145,9 @@ record JsonReplies(Listings listings, boolean folds) {
         var cost = Listed.cost(order.buy(), order.price(), order.filled(), order.improvement());
         json.put("symbol", listed.symbol())
                 .put("side", order.buy() ? "buy" : "sell")
-                .put("price", listed.price(order.price()))
-                .put("open", listed.quantity(order.open()))
-                .put("filled", listed.quantity(order.filled()))
+                .put("price", listed.priceStep(), order.price())
+                .put("open", listed.quantityStep(), order.open())
+                .put("filled", listed.quantityStep(), order.filled())
                 .put("average_price", listed.averagePrice(cost, order.filled()));
     }
 

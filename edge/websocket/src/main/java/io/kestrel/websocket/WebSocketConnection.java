@@ -21,15 +21,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */
 final class WebSocketConnection extends TextConnection<Fields> implements WebSocketServer.Controls, MarketData.Outlet {
-    private final Channel channel;
     private final Report report = new Report();
+    private final JsonMessage reportText = new JsonMessage("");
+    private final Fields fields = new Fields();
     private final MarketData market;
     private MarketData.@Nullable Subscriptions subscriptions;
     private @Nullable JsonReplies replies;
@@ -44,7 +44,6 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel);
         this.market = market;
-        this.channel = channel;
     }
 
     @Override
@@ -88,7 +87,7 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
 
     @Override
     protected Fields decode(String text) {
-        return Fields.parse(text);
+        return fields.become(text);
     }
 
     @Override
@@ -165,7 +164,7 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
     @Override
     public void sendReport(long streamId, Reader bytes) {
         if (report.read(bytes).kind != Report.Kind.MARKET) {
-            send(requireNonNull(replies).report(report, streamId));
+            send(requireNonNull(replies).report(report, streamId, reportText));
             return;
         }
         MarketChange change = MarketChange.of(report);
@@ -225,12 +224,12 @@ final class WebSocketConnection extends TextConnection<Fields> implements WebSoc
 
     @Override
     public void send(JsonMessage message) {
-        write(new TextWebSocketFrame(message.toString()));
+        message.writeFrame(output(message.frameBytes()));
     }
 
     @Override
     public void sendFrames(ByteBuf frames) {
         write(frames);
-        channel.flush();
+        flush();
     }
 }

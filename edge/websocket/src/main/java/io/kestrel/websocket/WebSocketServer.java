@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import java.util.List;
+import java.util.function.Function;
 
 /** Serves traders in JSON over WebSocket. */
 public final class WebSocketServer {
@@ -36,10 +37,11 @@ public final class WebSocketServer {
 
     private WebSocketServer() {}
 
-    /** Call it on the server's loop. */
-    public static void listen(TextServer server, MarketData market, Address address, Tls tls) {
-        server.listen(address, tls, pipeline -> {
-            WebSocketConnection connection = new WebSocketConnection(server, market, pipeline.channel());
+    /** Call it on the first server's loop. Connections are dealt to the servers, each of which has its own market data. */
+    public static void listen(
+            List<TextServer> servers, Function<TextServer, MarketData> markets, Address address, Tls tls) {
+        servers.get(0).listen(address, tls, servers, (server, pipeline) -> {
+            var connection = new WebSocketConnection(server, markets.apply(server), pipeline.channel());
             addCodecs(pipeline, connection).addLast(connection);
         });
     }

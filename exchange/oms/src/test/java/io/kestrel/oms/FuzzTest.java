@@ -123,8 +123,8 @@ class FuzzTest {
                 new OmsCall.SetMemory(c, edge(random), a),
                 new OmsCall.GetCapacities(),
                 new OmsCall.StoreNotes(a, c, List.of(new Note(c, new UnsafeBuffer(new byte[random.nextInt(100)]))), c),
-                new OmsCall.StoreSaves(
- List.of(new OmsCall.Save(a, c, List.of(new Note(b, new UnsafeBuffer(new byte[9]))), c))),
+                new OmsCall.StoreSaves(List.of(
+                        new OmsCall.Save(a, c, List.of(new Note(b, new UnsafeBuffer(new byte[9]))), c))),
                 new OmsCall.GetNotes(a, c),
                 new OmsCall.GetVenue(),
                 new OmsCall.GetInstruments(a),

@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.config.NodeConfig;
 import io.kestrel.feed.Distributor;
 import io.kestrel.feed.Market;
@@ -14,7 +16,9 @@ import io.kestrel.platform.real.Tls;
 import io.kestrel.websocket.MarketData;
 import io.kestrel.websocket.WebSocketServer;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** A gateway's FIX and WebSocket ports. They have loops to themselves, so that parsing delays no binary trader. */
@@ -23,14 +27,14 @@ final class TextPorts {
 
     private TextPorts() {}
 
-    /** Opens those that the node has. WebSocket is served by the first loop alone, which has the market data. */
-    static void open(NodeStart start, long fixLoops) throws IOException {
+    /** Opens those that the node has. Both are served by all of the loops. */
+    static void open(NodeStart start, long loops) throws IOException {
         NodeConfig.Ports ports = start.node().ports();
         if (ports.fix() == 0 && ports.webSocket() == 0) {
             return;
         }
         TextMemory memory = TextMemory.of(Runtime.getRuntime().maxMemory(), OpenFiles.limit());
-        List<TextServer> servers = LongStream.range(0, ports.fix() == 0 ? 1 : fixLoops)
+        List<TextServer> servers = LongStream.range(0, loops)
                 .mapToObj(i -> start.loop().sibling(start.node().name() + ".text." + i))
                 .map(loop -> loop.call(() -> serverOn(loop, start, memory)))
                 .toList();
@@ -38,27 +42,37 @@ final class TextPorts {
         Tls tls = start.cluster().secrets().nodeTls(start.node());
         String host = start.node().address().host();
         start.probes().add(first, memory::measure);
+        Map<TextServer, MarketData> markets = ports.webSocket() == 0 ? Map.of() : marketsOn(servers, start, memory);
         first.call(() -> {
             if (ports.fix() != 0) {
                 FixServer.listen(servers, new Address(host, ports.fix()), tls);
             }
             if (ports.webSocket() != 0) {
-                MarketData market = marketOn(first, start, memory);
-                WebSocketServer.listen(servers.get(0), market, new Address(host, ports.webSocket()), tls);
+                WebSocketServer.listen(
+                        servers,
+                        server -> requireNonNull(markets.get(server)),
+                        new Address(host, ports.webSocket()),
+                        tls);
             }
             return servers;
         });
     }
 
-    /** Books are read and encoded on a loop of their own, and the traders' loop only writes to subscribers, in short slices. */
-    private static MarketData marketOn(EventLoop loop, NodeStart start, TextMemory memory) {
+    /** Books are read and encoded on a loop of their own, and the traders' loops only write to subscribers, in short slices. */
+    private static Map<TextServer, MarketData> marketsOn(List<TextServer> servers, NodeStart start, TextMemory memory) {
         EventLoop reader = start.loop().sibling(start.node().name() + ".books");
         Market market = reader.call(() -> new Market(reader, start.config(), start.key()));
         start.watch().onGrowth(reader, market::onGrowth);
-        start.probes().add(loop, market::measure);
-        Distributor distributor = market.distributeOn(loop, memory.sessionState(), Distributor.BESIDE_ORDERS_NS);
-        start.probes().add(loop, distributor::measure);
-        return distributor;
+        start.probes().add(servers.get(0).loop(), market::measure);
+        Map<TextServer, MarketData> markets = new HashMap<>();
+        for (TextServer server : servers) {
+            EventLoop loop = server.loop();
+            Distributor distributor =
+                    loop.call(() -> market.distributeOn(loop, memory.sessionState(), Distributor.BESIDE_ORDERS_NS));
+            start.probes().add(loop, distributor::measure);
+            markets.put(server, distributor);
+        }
+        return markets;
     }
 
     private static TextServer serverOn(EventLoop loop, NodeStart start, TextMemory memory) throws IOException {

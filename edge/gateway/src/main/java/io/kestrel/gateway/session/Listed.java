@@ -5,15 +5,12 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.regex.Pattern;
 
 /** An instrument as people see it: a symbol, and exact decimals in place of ticks and lots. */
 public record Listed(
-        int id, String symbol, BigDecimal tick, BigDecimal lot, int base, int matchingGroup, boolean retired) {
+        int id, String symbol, Step priceStep, Step quantityStep, int base, int matchingGroup, boolean retired) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", BigDecimal.ONE, BigDecimal.ONE, 0, 0, false);
-
-    private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40}");
+    public static final Listed UNKNOWN = new Listed(0, "?", Step.ONE, Step.ONE, 0, 0, false);
 
     public static Listed of(Instrument one) {
         return of(one, false);
@@ -23,45 +20,56 @@ public record Listed(
         return new Listed(
                 one.id(),
                 one.symbol(),
-                new BigDecimal(one.tick()),
-                new BigDecimal(one.lot()),
+                new Step(new BigDecimal(one.tick())),
+                new Step(new BigDecimal(one.lot())),
                 one.base(),
                 one.matchingGroup(),
                 retired);
     }
 
+    public BigDecimal tick() {
+        return priceStep.size();
+    }
+
+    public BigDecimal lot() {
+        return quantityStep.size();
+    }
+
     /** Zero, which order management refuses, unless the text is a whole number of ticks that fits 63 bits. */
     public long ticks(String price) {
-        return count(price, tick);
+        return priceStep.count(price);
     }
 
     /** Likewise. */
     public long lots(String quantity) {
-        return count(quantity, lot);
+        return quantityStep.count(quantity);
     }
 
     /** Likewise, an amount of the quote in ticks times lots. */
     public long cash(String amount) {
-        return count(amount, tick.multiply(lot));
+        return count(amount, tick().multiply(lot()));
     }
 
     public String price(long ticks) {
-        return tick.multiply(BigDecimal.valueOf(ticks)).toPlainString();
+        return priceStep.times(ticks);
     }
 
     public String quantity(long lots) {
-        return lot.multiply(BigDecimal.valueOf(lots)).toPlainString();
+        return quantityStep.times(lots);
     }
 
     public String quantity(BigInteger lots) {
-        return lot.multiply(new BigDecimal(lots)).toPlainString();
+        return lot().multiply(new BigDecimal(lots)).toPlainString();
     }
 
     /** The average price of lots that cost this many ticks in all, to 34 digits. Zero for no lots. */
     public String averagePrice(BigInteger cost, long lots) {
-        return lots == 0
-                ? "0"
-                : tick.multiply(new BigDecimal(cost))
+        if (lots == 0) {
+            return "0";
+        }
+        return isWholeTicks(cost, lots, MathContext.DECIMAL128.getPrecision())
+                ? price(cost.longValue() / lots)
+                : tick().multiply(new BigDecimal(cost))
                         .divide(BigDecimal.valueOf(lots), MathContext.DECIMAL128)
                         .toPlainString();
     }
@@ -73,17 +81,30 @@ public record Listed(
         if (lots == 0) {
             return "0";
         }
-        BigDecimal total = tick.multiply(new BigDecimal(cost));
+        if (isWholeTicks(cost, lots, digits)) {
+            return price(cost.longValue() / lots);
+        }
+        BigDecimal total = tick().multiply(new BigDecimal(cost));
         BigDecimal average = total.divide(BigDecimal.valueOf(lots), new MathContext(digits, RoundingMode.HALF_EVEN));
-        int decimals = Math.max(digits - 1, tick.scale());
+        int decimals = Math.max(digits - 1, tick().scale());
         return (average.scale() > decimals
                         ? total.divide(BigDecimal.valueOf(lots), decimals, RoundingMode.HALF_EVEN)
                         : average)
                 .toPlainString();
     }
 
+    /** Most orders fill at one price, and a division of decimals takes longer than all the rest of a report. */
+    private boolean isWholeTicks(BigInteger cost, long lots, int digits) {
+        return cost.bitLength() < Long.SIZE
+                && cost.longValue() % lots == 0
+                && priceStep.hasAtMost(digits, cost.longValue() / lots);
+    }
+
     /** What an order's fills have cost, in ticks, from the fields that reports and queries give. */
     public static BigInteger cost(boolean buy, long price, long filled, long improvement) {
+        if (filled == 0 && improvement == 0) {
+            return BigInteger.ZERO;
+        }
         return BigInteger.valueOf(price)
                 .multiply(BigInteger.valueOf(filled))
                 .add(BigInteger.valueOf(buy ? -improvement : improvement));
@@ -91,11 +112,6 @@ public record Listed(
 
     /** Likewise, of any unit. */
     public static long count(String text, BigDecimal unit) {
-        if (!DECIMAL.matcher(text).matches()) {
-            return 0;
-        }
-        BigDecimal[] parts = new BigDecimal(text).divideAndRemainder(unit);
-        BigInteger whole = parts[0].toBigInteger();
-        return parts[1].signum() == 0 && whole.bitLength() < Long.SIZE ? whole.longValue() : 0;
+        return Step.count(text, unit);
     }
 }

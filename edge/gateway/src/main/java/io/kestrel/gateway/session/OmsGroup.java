@@ -91,10 +91,10 @@ final class OmsGroup {
 
     void cancel(long call) {
         if (call < 0) {
- saves.cancel(-call);
- } else {
- caller.cancel(call);
- }
+            saves.cancel(-call);
+        } else {
+            caller.cancel(call);
+        }
     }
 
     void poll(long nowNs) {

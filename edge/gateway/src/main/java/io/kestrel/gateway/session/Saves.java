@@ -81,7 +81,8 @@ final class Saves {
 
     /** Returns its number, which is positive. Its notes must stay as they are until it is answered. */
     long add(OmsCall.StoreNotes store, Consumer<OmsReply> answer) {
-        var pending = new Pending(new OmsCall.Save(store.account(), store.token(), store.notes(), ++lastNumber), answer);
+        var pending =
+                new Pending(new OmsCall.Save(store.account(), store.token(), store.notes(), ++lastNumber), answer);
         waiting.add(pending);
         waitingBytes += pending.bytes;
         awaited.put(lastNumber, pending);

@@ -42,6 +42,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** More than the read that passes that can bring. But Netty reads a socket to its end once the peer has closed it. */
     private static final int OPEN_INBOX_BYTES = 256 << 10;
 
+    private static final int GATHERED_BYTES = 16 << 10;
+
     /** Nothing tells of a socket's progress below its watermark, so a long queue is looked at this often. */
     private static final long QUEUE_WATCH_NS = 20_000_000;
 
@@ -57,6 +59,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     private @Nullable Session session;
     private @Nullable Pulse pulse;
+    /** What has been written since the channel was last given anything. */
+    private @Nullable ByteBuf gathered;
+
     private int stalledWatches;
     /** What has been read since the session paused it, whether or not that made messages. */
     private long bytesWhilePaused;
@@ -200,7 +205,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Whether more than this is unread, although the socket has been offered all of it. */
     public final boolean leavesUnread(long limitBytes) {
         if (unreadBytes() > limitBytes) {
-            channel.flush();
+            flush();
         }
         return unreadBytes() > limitBytes;
     }
@@ -216,6 +221,37 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     }
 
     protected final void write(Object message) {
+        passGathered();
+        pass(message);
+        serveSoon();
+    }
+
+    /** Where to append so many bytes, which no codec changes. A turn's messages share a buffer, and one way through the codecs. */
+    protected final ByteBuf output(int bytes) {
+        if (gathered != null && gathered.readableBytes() + bytes > GATHERED_BYTES) {
+            passGathered();
+        }
+        if (gathered == null) {
+            gathered = channel.alloc().ioBuffer(bytes);
+            serveSoon();
+        }
+        return gathered;
+    }
+
+    protected final void flush() {
+        passGathered();
+        channel.flush();
+    }
+
+    private void passGathered() {
+        ByteBuf bytes = gathered;
+        gathered = null;
+        if (bytes != null) {
+            pass(bytes);
+        }
+    }
+
+    private void pass(Object message) {
         if (pulse != null) {
             pulse.sent();
         }
@@ -224,7 +260,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         } else {
             ReferenceCountUtil.release(message);
         }
-        serveSoon();
     }
 
     /** Asks, once for all messages that have come, about whatever it names that may be new here. Returns whether it has asked. */
@@ -273,7 +308,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             return 0;
         }
         return channel.isWritable()
-                ? TextServer.UNREAD_BYTES.high() - channel.bytesBeforeUnwritable()
+                ? TextServer.UNREAD_BYTES.high()
+                        - channel.bytesBeforeUnwritable()
+                        + (gathered == null ? 0 : gathered.readableBytes())
                 : TextServer.UNREAD_BYTES.high();
     }
 
@@ -298,6 +335,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             pulse.stop();
         }
         onClose(cause);
+        passGathered();
         // Behind what is queued, and after this call: closing a channel calls its handlers.
         channel.eventLoop()
                 .execute(() -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(flushed -> channel.close()));
@@ -379,7 +417,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (!closed) {
             afterTurn();
             boolean wasFull = !hasRoomToWrite();
-            channel.flush();
+            flush();
             if (wasFull && hasRoomToWrite()) {
                 // Nothing else tells of room that the flush itself has made.
                 serveSoon();
@@ -390,6 +428,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (inputEnded && !closed) {
             part();
         }
+        passGathered();
     }
 
     private void part() {

@@ -54,12 +54,10 @@ public final class TextServer {
         loop.add(nowNs -> serveDue());
     }
 
-    /** {@code protocol} adds a new connection's codecs, and last its {@link TextConnection}. */
-    public void listen(Address address, Tls tls, Consumer<ChannelPipeline> protocol) {
-        listen(address, tls, List.of(this), (server, pipeline) -> protocol.accept(pipeline));
-    }
-
-    /** The same, but the connections are dealt to these servers in turn. {@code protocol} runs on the chosen one's loop. */
+    /**
+     * Deals the connections to these servers in turn. On the chosen one's loop, {@code protocol} adds a new connection's codecs,
+     * and last its {@link TextConnection}.
+     */
     public void listen(
             Address address, Tls tls, List<TextServer> among, BiConsumer<TextServer, ChannelPipeline> protocol) {
         SslContext encryption = tls.serverContext(address);
