@@ -37,20 +37,29 @@ final class Backlog {
         return moved;
     }
 
+    /** Zero if there is no request, or it has none. */
+    long firstDeadlineMs(Reader scratch, Request request) {
+        return bytes() == 0 ? 0 : deadlineAt(items.view(), taken, scratch, request);
+    }
+
     /** The bytes of the first requests that are past their deadlines, up to about {@code mostBytes}. */
     int staleBytes(int mostBytes, long logTimeMs, Reader scratch, Request request) {
         DirectBuffer view = items.view();
         int end = taken;
         while (end < view.capacity() && end - taken < mostBytes) {
-            int length = view.getByte(end) & 0xFF;
-            scratch.wrap(view, end + 1, length).varint();
-            request.readPrefix(scratch);
-            if (request.deadlineMs == 0 || request.deadlineMs >= logTimeMs) {
+            long deadlineMs = deadlineAt(view, end, scratch, request);
+            if (deadlineMs == 0 || deadlineMs >= logTimeMs) {
                 break;
             }
-            end += 1 + length;
+            end += 1 + (view.getByte(end) & 0xFF);
         }
         return end - taken;
+    }
+
+    private static long deadlineAt(DirectBuffer items, int at, Reader scratch, Request request) {
+        scratch.wrap(items, at + 1, items.getByte(at) & 0xFF).varint();
+        request.readPrefix(scratch);
+        return request.deadlineMs;
     }
 
     /** Where a run of whole items ends that has at least {@code wantedBytes}, or all that are left. */

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.GroupLink;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * trip. The rest, and everything while the window is full, waits in a backlog of the trader's own, and the backlogs take
  * equal turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
  *
- * <p>Requests that are past their deadlines use up no turn, and little of a round. Most are only refused, and at an equal share a
- * busy trader's cancels would wait behind them for ever longer.
+ * <p>Requests that are past their deadlines are mostly only refused, and at an equal share a busy trader's cancels would wait behind
+ * them for ever longer. So they have a line of their own, the oldest first, which has a long turn after each of the other line's.
  */
 final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 64 << 10;
@@ -42,6 +44,8 @@ final class Submitter implements GroupLink.Listener {
 
     /** A stale request takes this part of its size from a round. */
     private static final int STALE_PARTS = 64;
+
+    private static final int LATE_TURN_BYTES = 16 * TURN_BYTES;
 
     private static final int PAUSE_BYTES = 4 << 10;
 
@@ -65,6 +69,7 @@ final class Submitter implements GroupLink.Listener {
     private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
+    private final PriorityQueue<Lane> late = new PriorityQueue<>(Comparator.comparingLong(lane -> lane.firstDeadlineMs));
     private final ArrayDeque<Lane> held = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
@@ -72,6 +77,7 @@ final class Submitter implements GroupLink.Listener {
     private final Request prefix = new Request();
 
     private long polledNs;
+    private boolean lateIsNext;
     private int backlogBytes;
     /** The backlogs of traders who have left. They count apart, so that they keep nobody else paused. */
     private int leftBytes;
@@ -130,7 +136,7 @@ final class Submitter implements GroupLink.Listener {
         out.add(Metric.QUEUE_BYTES, "submitted", unconfirmed.bytes());
         out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes + leftBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
-        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + held.size());
+        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + late.size() + held.size());
     }
 
     Lane lane(long session, TraderPort port, AccountShare share, LongSupplier answeredRequest) {
@@ -147,8 +153,10 @@ final class Submitter implements GroupLink.Listener {
         for (int left = held.size(); left > 0; left--) {
             held.remove().queue();
         }
-        while (!turns.isEmpty() && hasRoom()) {
-            turns.remove().takeTurn();
+        while (!(turns.isEmpty() && late.isEmpty()) && hasRoom()) {
+            boolean isLate = turns.isEmpty() || (lateIsNext && !late.isEmpty());
+            lateIsNext = !isLate;
+            (isLate ? late.remove() : turns.remove()).takeTurn(isLate ? LATE_TURN_BYTES : TURN_BYTES);
         }
 
         if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
@@ -207,8 +215,11 @@ final class Submitter implements GroupLink.Listener {
         /** How much had ever been submitted, by all, when this round started. */
         private long roundStart;
 
-        /** Whether it is in {@link #turns} or {@link #held}. */
+        /** Whether it is in {@link #turns}, {@link #late} or {@link #held}. */
         private boolean queued;
+
+        /** Of its oldest request, as of when it was queued. */
+        private long firstDeadlineMs;
 
         private boolean paused;
         private boolean awaitsResume;
@@ -238,15 +249,7 @@ final class Submitter implements GroupLink.Listener {
             int before = backlog.bytes();
             Submission.request(backlog.tail(), session, request);
             count(backlog.bytes() - before);
-            if (!queued
-                    && !closed
-                    && request.deadlineMs != 0
-                    && request.deadlineMs < clock.timeAt(polledNs)
-                    && hasRound()) {
-                // More is waiting in its socket, of which one read for each turn would be too little.
-                queued = true;
-                turns.addFirst(this);
-            } else if (!queued) {
+            if (!queued) {
                 queue();
             }
             if (backlog.bytes() > PAUSE_BYTES) {
@@ -314,21 +317,27 @@ final class Submitter implements GroupLink.Listener {
 
         private void queue() {
             queued = !closed;
-            if (queued) {
-                (hasRound() ? turns : held).add(this);
+            if (queued && !hasRound()) {
+                held.add(this);
+            } else if (queued) {
+                firstDeadlineMs = backlog.firstDeadlineMs(head, prefix);
+                (firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs) ? late : turns).add(this);
             }
         }
 
-        private void takeTurn() {
-            int staleBytes = backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix);
-            int moved = backlog.moveTo(batch, TURN_BYTES);
-            count(-moved);
-            roundLeftBytes -= moved - staleBytes + staleBytes / STALE_PARTS;
-            sendIfFull();
-            if (staleBytes == moved && backlog.bytes() > 0 && roundLeftBytes > 0) {
-                turns.addFirst(this);
-                return;
-            }
+        /** It goes on beyond the usual size only with late requests. */
+        private void takeTurn(int mostBytes) {
+            int turnLeftBytes = mostBytes;
+            int moved;
+            int staleBytes;
+            do {
+                staleBytes = backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix);
+                moved = backlog.moveTo(batch, TURN_BYTES);
+                count(-moved);
+                roundLeftBytes -= moved - staleBytes + staleBytes / STALE_PARTS;
+                turnLeftBytes -= moved;
+                sendIfFull();
+            } while (staleBytes == moved && moved > 0 && turnLeftBytes > 0 && roundLeftBytes > 0 && hasRoom());
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();

@@ -109,6 +109,20 @@ class SubmitterTest {
                 .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(deadlineMs + 1_000));
     }
 
+    /** Even to refuse them all would take the leader a fifth longer than it has. */
+    @Test
+    void whenRefusalsAloneAreTooManyTheBusyWaitAlikeAndTheLightHardlyAtAll() {
+        deadlineMs = 1_000;
+        IntStream.rangeClosed(1, 300).forEach(rank -> new Trader(24_000 / Math.pow(rank, 0.7)));
+        requestNs = (long) (6.0 * SECONDS / traders.stream().mapToDouble(trader -> trader.rate).sum());
+        Trader light = new Trader(10);
+
+        trade(10);
+
+        assertThat(light.worstWaitMs()).isLessThan(1_000);
+        assertThat(traders).allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(5_000));
+    }
+
     @Test
     void floodsFromAFewKeysKeepANewcomersWaitShort() {
         IntStream.range(0, 4).forEach(flood -> new Trader(1_000_000));
