@@ -25,7 +25,7 @@ The confirmation's time is zero before rules 5. So the same field tells a gatewa
 
 ## What stood between a cancel and its book
 
-Refusing late orders was not enough. We found the first three by reading, and the last two by running.
+Refusing late orders was not enough. We found the first three by reading, and the others by running.
 
 | Queue | Trouble | Change |
 | --- | --- | --- |
@@ -33,11 +33,36 @@ Refusing late orders was not enough. We found the first three by reading, and th
 | Matching and the bus | Half of the traffic is cancels. At three times capacity those alone are 1.4 times the capacity, and each would go all the way to miss an order that had expired | A late cancel with no open target is refused as `not_open` |
 | The gateway's equal turns | The busiest of 1,000 accounts sends 2% of all requests, and its stale requests would take as long as fresh ones | Late requests are nearly free |
 | The size of a turn | With late turns 64 times as large, the busiest of 300 simulated traders still waited 8.4 s on a deadline of 2. A full window cut its turns short | A lane keeps its turn while its requests are late. We also tripled that test's rates, since a full window alone took 0.5 s there |
-| One read of a socket for each turn | On 8 shared cores the worst cancel took 6.1 s in one run, and 13.8 s in the next, at a rate a sixth higher | A lane whose new input is late goes to the front |
+| One read of a socket for each turn | On 8 shared cores the worst cancel took 6.1 s in one run, and 13.8 s in the next, at a rate a sixth higher | A lane whose new input is late went to the front |
+| The back of the line | Once refusals alone were too many, lanes kept going to the front, and a light trader's cancel waited 7.6 s | Late lanes have a line of their own, by deadline, and the two lines take turns. This replaced the last two changes |
 
 Order management's look-ahead fetches no funds for an order that the last entry's time already shows to be late. We did not time these changes apart.
 
 A key can use late requests to get more than an equal share of a gateway's window. Its share of the reports still paces it, at 14,000 requests a second after a burst.
+
+## Measured
+
+On an otherwise idle 32-core AMD EPYC virtual machine, with two gateways. 1,000 busy accounts follow a power law of 0.7, and quote and cancel in turn; 4% of their requests take.
+Capacity is their rate with 100 unanswered each. They then offer three times that for 20 s, and half of it afterwards. 100 light traders send 10 requests a second each. Waits count
+from when a request was due. **These runs are from before the late line,** which has been run only in the simulator and on a crowded machine.
+
+| | Run 1 | Run 2 | Run 3 | Target | 0.4.0 |
+| --- | --- | --- | --- | --- | --- |
+| Seconds that the host withheld, of about 77 on each core | 126 | 138 | 18 | | |
+| Capacity, million/s | 1.38 | 1.31 | 1.54 | | |
+| Most answers, million/s, over nine tenths of them refusals | 3.65 | 3.62 | 4.26 | | |
+| A busy trader's cancel: median at the overload's end, and worst, s | 6.3, 21.2 | 5.5, 20.1 | 5.5, 18.9 | Worst 6 | Worst 73 |
+| A light trader's worst cancel, s | 7.6 | 7.1 | 5.7 | | |
+| Oldest order that traded, s; the generator's worst lag | 6.7; 1.7 | 5.2; 0.14 | 5.2; 0.2 | 5 | 73 |
+| Back to normal after, s | 14 | 12 | 16 | 6 | 92 |
+| Elections after the first three | 5 | 6 | 3 | 0 | not counted |
+
+The cancels and the recovery miss their targets. The whole path refuses only 2.7 times as fast as it serves, so at three times capacity a tenth piles up, and it fell on the busiest.
+Spread evenly that would be about 2 s beyond the deadline, which is what the late line aims at. Each refusal is still decoded, logged, numbered, reported and delivered by itself;
+to go further, a run of them must travel as one. We did not profile which process is the limit.
+
+The runs did not keep their logs, so we do not know whether those elections were timeouts or handovers. On 8 crowded cores, overloads of three and five times caused none, and
+with the late line a light trader's worst cancel there took 1.0 s.
 
 ## Late at matching
 

@@ -29,10 +29,13 @@ had 7 cores, which other work shared. These are percentages of one second, at 60
 | Bus | 19, 40 | 11, 21 to 23 | 7 to 8, 84 to 86 | 5 to 7, 11 to 12 |
 
 So on a crowded host everybody gets about 30%, whatever the role, and the pinned leader 6 to 8%. The heir must now get three times the leader's best
-of the last three quarters of a second. On that host all three pinned leaders then gave way, and 20 s at three times its capacity caused no handover.
+of the last three quarters of a second. On that host all three pinned leaders then gave way (one run each; the worst answer took 0.65 s), and 20 s at three times its capacity caused no handover.
 
 For the second sign we started one member with Java's compiler off, made it the leader, and sent 30,000 requests a second. It gave way after about 1.5 s,
 and the worst answer took 1.4 s (one run).
+
+On an idle 32-core machine at 200,000 requests a second we have no figure. All three runs ended at their first fault, when the pinned node's metrics page gave no answer in 10 s.
+An overload there [had elections](deadlines.md#measured) whose cause we do not know.
 
 ## Gateways
 
@@ -41,4 +44,5 @@ decides, with the same measure, and asks the others for theirs.
 
 Closing a session would set off cancel-on-disconnect, so a gateway that misjudged would empty the books. It therefore tells order management of the
 departure only 5 s later, by when a new logon has made that void. Refusing logons would have kept traders from coming back, but would lock out
-one who knows only this gateway. So each account is sent away once a minute at most.
+one who knows only this gateway. So each account is sent away once a minute at most. On the crowded host, 201 of a pinned gateway's 206 traders had left within about a second of
+the first, and the worst answer took 0.6 s (one run).

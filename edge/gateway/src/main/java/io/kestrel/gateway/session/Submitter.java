@@ -1,7 +1,5 @@
 package io.kestrel.gateway.session;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.GroupLink;
@@ -14,7 +12,9 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,8 @@ final class Submitter implements GroupLink.Listener {
     private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
-    private final PriorityQueue<Lane> late = new PriorityQueue<>(Comparator.comparingLong(lane -> lane.firstDeadlineMs));
+    private final PriorityQueue<Lane> late =
+            new PriorityQueue<>(Comparator.comparingLong(lane -> lane.firstDeadlineMs));
     private final ArrayDeque<Lane> held = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 

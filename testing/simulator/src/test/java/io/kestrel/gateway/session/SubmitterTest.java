@@ -114,13 +114,16 @@ class SubmitterTest {
     void whenRefusalsAloneAreTooManyTheBusyWaitAlikeAndTheLightHardlyAtAll() {
         deadlineMs = 1_000;
         IntStream.rangeClosed(1, 300).forEach(rank -> new Trader(24_000 / Math.pow(rank, 0.7)));
-        requestNs = (long) (6.0 * SECONDS / traders.stream().mapToDouble(trader -> trader.rate).sum());
+        requestNs = (long) (6.0
+                * SECONDS
+                / traders.stream().mapToDouble(trader -> trader.rate).sum());
         Trader light = new Trader(10);
 
         trade(10);
 
         assertThat(light.worstWaitMs()).isLessThan(1_000);
-        assertThat(traders).allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(5_000));
+        assertThat(traders)
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(5_000));
     }
 
     @Test
