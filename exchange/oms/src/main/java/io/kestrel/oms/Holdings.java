@@ -89,6 +89,11 @@ final class Holdings {
         return pool.get(likely, KEY) == key(slot, asset) ? likely : find(slot, asset);
     }
 
+    /** Whether the account ever had the asset. Cash needs no hint, and its holding is not read. */
+    boolean exists(int slot, int asset, int likely) {
+        return (asset == CASH ? cash(slot) : find(slot, asset, likely)) != Pool.NONE;
+    }
+
     int cash(int slot) {
         return accounts.getInt(slot, Accounts.CASH_HOLDING);
     }

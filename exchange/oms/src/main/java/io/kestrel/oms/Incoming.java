@@ -28,6 +28,9 @@ final class Incoming extends FlatRequest {
     /** The holding that an order will probably freeze. */
     int likelyFunds;
 
+    /** The one that its fills will probably credit, unless that is cash. It may be left from another request. */
+    int likelyProceeds;
+
     // What the desks decide. These are apart from the request's own fields, by which a resend is recognised.
     /** Of a market order: the ticks times lots that it may spend, or zero for a sell. */
     long cash;

@@ -108,7 +108,7 @@ final class OrderCursor {
             accounts.noteOrderIn(account.address(), matchingGroup);
         }
         int added = orders.add(slot, account.address(), request, holding);
-        if (venue.hasRules4() && holdings.find(slot, request.receivedAsset) == Pool.NONE) {
+        if (venue.hasRules4() && !holdings.exists(slot, request.receivedAsset, request.likelyProceeds)) {
             holdings.coming.addOrder(slot, request.receivedAsset);
             orders.setFlag(added, OpenOrders.MAKES_HOLDING);
         }

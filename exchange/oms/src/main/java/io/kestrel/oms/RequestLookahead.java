@@ -62,7 +62,7 @@ final class RequestLookahead {
         listWindows(requests, count, lines);
         findFunds(requests);
         listPagesAndFunds(requests, lines);
-        listProceeds(lines);
+        listProceeds(requests, lines);
         listTargetsPages(lines);
         lines.fetchAndKeep();
 
@@ -88,10 +88,13 @@ final class RequestLookahead {
             int enters = request.entersOrder() & ~late;
             entered += enters;
             changes += (request.hasQuantity() | (request.hasTarget() & late)) & ~request.entersOrder();
-            request.frozenAsset = venue.assetPaid(request.instrument, request.isBuy());
+            // A jump on the side would be guessed wrong every other time.
+            int base = venue.base(request.instrument);
+            int both = base ^ venue.quote(request.instrument);
+            request.frozenAsset = base ^ (both & -request.buys());
             others += enters & Worklist.isNonZero(request.frozenAsset);
             receiving.owners[receivers] = at;
-            request.receivedAsset = venue.assetReceived(request.instrument, request.isBuy());
+            request.receivedAsset = request.frozenAsset ^ both;
             receivers += enters & Worklist.isNonZero(request.receivedAsset);
         }
         entering.size = entered;
@@ -167,9 +170,10 @@ final class RequestLookahead {
         }
     }
 
-    private void listProceeds(Prefetcher lines) {
+    private void listProceeds(Incoming[] requests, Prefetcher lines) {
         receiving.resolve(holdings.index());
         for (int at = 0; at < receiving.size; at++) {
+            requests[receiving.owners[at]].likelyProceeds = receiving.keys[at];
             lines.add(holdings.lineOf(receiving.keys[at]));
         }
     }
