@@ -56,6 +56,7 @@ final class OmsState {
 
     void restore(InputStream image) throws IOException {
         memory.restore(image);
+        venue.copyRules();
         holdings.onRestored();
         accounts.used.addAll(accounts.highestUsedAccount(), account -> accounts.slot(account) != Pool.NONE);
         assets.used.addAll(assets.limit(), assets::has);

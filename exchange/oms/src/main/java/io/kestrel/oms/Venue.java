@@ -64,6 +64,9 @@ final class Venue implements Pricing {
 
     private final LongArray reportsTransfers;
 
+    /** A copy of {@link #RULES_VERSION}, which every order asks for several times. */
+    private long rules;
+
     Venue(Memory memory) {
         fields = memory.array(FIELDS);
         listings = memory.array(1);
@@ -82,6 +85,12 @@ final class Venue implements Pricing {
 
     void set(int field, long value) {
         fields.set(field, value);
+        copyRules();
+    }
+
+    /** Call it after a restore. */
+    void copyRules() {
+        rules = get(RULES_VERSION);
     }
 
     void count(int field) {
@@ -90,23 +99,23 @@ final class Venue implements Pricing {
 
     /** Every group starts under version 1. */
     int rulesVersion() {
-        return (int) Math.max(1, get(RULES_VERSION));
+        return (int) Math.max(1, rules);
     }
 
     boolean hasRules2() {
-        return get(RULES_VERSION) >= 2;
+        return rules >= 2;
     }
 
     boolean hasRules3() {
-        return get(RULES_VERSION) >= 3;
+        return rules >= 3;
     }
 
     boolean hasRules4() {
-        return get(RULES_VERSION) >= 4;
+        return rules >= 4;
     }
 
     boolean hasRules5() {
-        return get(RULES_VERSION) >= 5;
+        return rules >= 5;
     }
 
     /** A backup from under the first rules needs no note: the opening comes with the second. */
