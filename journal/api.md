@@ -26,6 +26,9 @@ minute, cut as days are, and the name of the last entry, which is looked for fro
 `StatementOrderTest` polls one account under wrong clocks, and failed at once in six of six runs. An entry dated a year ahead had raised the minute, a closing had then overruled that date, and the cursor
 pointed beyond its entry. A page now leaves out any date in its own future, so an entry's minute can only rise and a cursor is always early enough.
 
+A model that tested two groups on real processes then found pages that left out the latest fills and said that there were no more. A closing was asked for only if the page was empty, and a
+caller that never sent `after` never got an empty one. Now any page that leaves something out asks, and never says that it is the last.
+
 ## Candles
 
 They could have been a section of each volume of the daybook, but then every venue would pay for them on every ledger. The API adds them up itself, from the ledgers' rows: the bus would need a registered consumer,

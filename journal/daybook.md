@@ -76,3 +76,27 @@ The daybook's work had to come out of posting. A million rows into SQLite, as th
 | **`INSERT ... VALUES`, with the generation and the fees not bound for each row** | 1.84 | 1.52 |
 
 The last was built, for any of those columns that all rows of a batch share. PostgreSQL gets trades by binary `COPY` in place of `unnest`, and changes in statements of many rows.
+
+## What it cost and gained
+
+On an idle 32-core AMD EPYC, before (70d837d3) and after (a13ecaed), alternately. Every order traded, one ledger was on PostgreSQL with its default settings, and a fresh cluster made a million trades
+at 90,000 a second and then two million at 440,000. The host withheld 20.4, 3.1 and 0.3 s of the runs before, and 0.5 s of each after.
+
+| | Before | After |
+| --- | --- | --- |
+| A SQLite ledger's processor time a trade at 90,000/s, in microseconds | 7.8, 7.2, 8.1 | 7.8, 8.0 |
+| Of which posting | 4.1, 3.6, 3.5 | 3.0, 3.0 |
+| Of which the daybook | | 0.6, 0.7 |
+| The whole at 440,000/s | 7.3, 4.1, 4.3 | 3.8, 4.3 |
+| Posted a second on SQLite, the slower of two | 187,000, 254,000, 250,000 | 359,000, 296,000 |
+| On PostgreSQL | 70,000, 93,000, 101,000 | 202,000, 170,000 |
+
+PostgreSQL misses the 250,000 that was wanted. A third run after was to go on to a million accounts and 30 million trades. It was stopped at its limit of 280 s with no output, and the cause is not known, so
+there is no figure from an idle machine for a statement or a page of fills. On 8 cores of a machine with a load average of 170, where `status` took 1.4 s, and with a million funded accounts:
+
+| Trades | A statement of 12 lines | A trader's |
+| --- | --- | --- |
+| 1.7 million | 2.5 s | 2.9 and 5.9 s, for 1,788 lines |
+| 10.9 million | 2.0 s | 2.9 and 2.3 s, for 8,758 lines |
+
+`verify` took 99 s there, as each ledger still reads all its rows.

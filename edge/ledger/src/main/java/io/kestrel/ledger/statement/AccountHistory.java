@@ -83,7 +83,14 @@ public record AccountHistory(
         return Reading.withAny(ledgers, daybooks, omsGroups, readings -> {
             var first = new Pager<>(account, kind, from, limit);
             first.read(readings);
-            if (!first.leftOut || !first.items.isEmpty() || !closer.close().isEmpty()) {
+            if (!first.leftOut) {
+                return first.page();
+            }
+            String refusal = closer.close();
+            if (!refusal.isEmpty()) {
+                if (first.items.isEmpty()) {
+                    throw new KestrelException("the record does not yet prove the next entry's place: " + refusal);
+                }
                 return first.page();
             }
             var second = new Pager<>(account, kind, from, limit);
@@ -147,8 +154,9 @@ public record AccountHistory(
             }
             // Otherwise whoever waits for a quiet account's next entry would have ever more to go through.
             long doneMinute = Math.min(Math.min(minute - 1, endMinute), settledMinute());
-            boolean skips = !full && !minutesMayRise && doneMinute > next.timeMs / Draft.MINUTE_MS + 1;
-            return new Page<>(items, skips ? new Cursor(doneMinute * Draft.MINUTE_MS, "") : next, hasEnough());
+            boolean skips = !full && !leftOut && !minutesMayRise && doneMinute > next.timeMs / Draft.MINUTE_MS + 1;
+            return new Page<>(
+                    items, skips ? new Cursor(doneMinute * Draft.MINUTE_MS, "") : next, hasEnough() || leftOut);
         }
 
         @Override

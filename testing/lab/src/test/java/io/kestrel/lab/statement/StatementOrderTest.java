@@ -1,6 +1,5 @@
 package io.kestrel.lab.statement;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -25,6 +24,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.Trade;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -72,6 +72,7 @@ class StatementOrderTest {
     private final List<String> polled = new ArrayList<>();
     private Cursor pollsFrom = Cursor.from(FIRST.toEpochDay() * DAY_MS);
     private boolean polls;
+    private boolean keptBack;
 
     @ParameterizedTest(name = "{0} x {1} groups, rules {2}, seed {3}")
     @CsvSource({
@@ -201,17 +202,42 @@ class StatementOrderTest {
                 before = fills.size();
                 next = pageFills(account, next, fills, this::close);
             }
-            assertThat(fills)
-                    .isEqualTo(requireNonNull(applied.get(account)).stream()
-                            .filter(reference -> !reference.startsWith("t"))
-                            .toList());
+            assertThat(fills).isEqualTo(fillsOf(account));
         }
+    }
+
+    private List<String> ownFillsOfFirstAccount() {
+        List<String> fills = new ArrayList<>();
+        Reader message = new Reader();
+        floor.ledger(stream -> 0).forEach(Streams.trades(1), 0, Long.MAX_VALUE, block -> {
+            for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
+                Trade trade = new Trade().read(message);
+                if (trade.buyer == 1 || trade.seller == 1) {
+                    fills.add(trade.id().toString());
+                }
+            }
+        });
+        return fills;
+    }
+
+    private List<String> fillsOf(int account) {
+        return applied.getOrDefault(account, List.of()).stream()
+                .filter(reference -> !reference.startsWith("t"))
+                .toList();
     }
 
     private Cursor pageFills(int account, Cursor from, List<String> fills, DailyStatement.Closer closer) {
         var history = new AccountHistory(floor.ledger(stream -> 0), List.of(this::askDaybook), groups, closer, nowMs);
         for (Cursor next = from; ; ) {
-            var page = history.page(account, AccountHistory.Fill.class, next, 1 + posting.nextInt(20));
+            AccountHistory.Page<AccountHistory.Fill> page;
+            try {
+                page = history.page(account, AccountHistory.Fill.class, next, 1 + posting.nextInt(20));
+                keptBack = false;
+            } catch (KestrelException unproved) {
+                assertThat(unproved).hasMessageContaining("it is not asked");
+                keptBack = true;
+                return next;
+            }
             page.items().forEach(fill -> fills.add(fill.id().toString()));
             next = Cursor.parse(page.next().toString());
             if (!page.more()) {
@@ -223,6 +249,8 @@ class StatementOrderTest {
     private void step() {
         if (polls && posting.nextInt(30) == 0) {
             pollsFrom = pageFills(1, pollsFrom, polled, () -> "it is not asked");
+            // The ledger has all the fills that its own group has published, so only a failure may keep one back.
+            assertThat(keptBack || polled.containsAll(ownFillsOfFirstAccount())).isTrue();
         }
         if (posting.nextInt(5) == 0) {
             post();
